@@ -13,12 +13,22 @@ const UNEVEN: f32 = 0.15;
 /// since much of a light load is wake-ups and small packets, which they then share.
 const LIGHT: f32 = 1.3;
 const LIGHT_REVIEWS: u32 = 50;
-/// If the one is full again as soon, the next try waits for this part of that sum. The limit then creeps back up.
+/// A review at which they are not light undoes this many, so that short bursts only put that off.
+const HEAVY_REVIEW: u32 = 4;
+/// If the one is full again as soon, the next try waits for this part of that sum, or else for a pause. One such failure
+/// may have been a burst, so the first pause is short. Each further one in a row is this much longer.
 const AFTER_FAILURE: f32 = 0.8;
-const RECOVERY_PER_REVIEW: f32 = 0.00005;
+const FIRST_PAUSE: u32 = 150;
+const PAUSE_GROWTH: u32 = 4;
+const LONGEST_PAUSE: u32 = 6000;
 const SURELY_LIGHT: f32 = 0.75;
 /// A move shows in the loads after this many reviews.
 const SETTLING_REVIEWS: u32 = 3;
+
+static KNOBS: std::sync::LazyLock<[u32; 3]> = std::sync::LazyLock::new(|| {
+    [("OLD_RULE", 0), ("LONE", 0), ("LIGHT_REVIEWS", LIGHT_REVIEWS)]
+        .map(|(name, default)| std::env::var(name).map_or(default, |it| it.parse().unwrap()))
+});
 
 /// One worker, which need not have started.
 pub(super) struct Reading<Link> {
@@ -43,10 +53,15 @@ pub(super) enum Move<Link> {
 pub(super) struct Balance {
     settling: u32,
     light: u32,
-    /// How far the limit is below [`LIGHT`].
+    /// The sum of the last two loads that were joined.
+    joined: f32,
+    /// For how many more reviews that can count as failed.
+    trial: u32,
+    /// The pause after the last failure, unless a try has worked since, and what is left of it.
+    last_pause: Option<u32>,
+    pause: u32,
+    full: u32,
     caution: f32,
-    /// The sum of the last two loads that were joined, and for how many more reviews that can count as failed.
-    trial: (f32, u32),
 }
 
 impl Balance {
@@ -57,15 +72,28 @@ impl Balance {
         reviews: u32,
     ) -> Vec<Move<Link>> {
         self.settling = self.settling.saturating_sub(reviews);
-        self.trial.1 = self.trial.1.saturating_sub(reviews);
-        self.caution = (self.caution - RECOVERY_PER_REVIEW * reviews as f32).max(0.);
+        self.pause = self.pause.saturating_sub(reviews);
+        self.caution = (self.caution - 0.00005 * reviews as f32).max(0.);
+        if (1..=reviews).contains(&self.trial) {
+            self.last_pause = None;
+        }
+        self.trial = self.trial.saturating_sub(reviews);
         if self.settling > 0 {
             return Vec::new();
         }
-        let mut moves = relieve(&mut workers);
-        if !moves.is_empty() && std::mem::take(&mut self.trial.1) > 0 {
-            self.caution = LIGHT - SURELY_LIGHT.max(AFTER_FAILURE * self.trial.0);
+        let is_lone = workers[1..].iter().all(|other| other.links.is_empty());
+        self.full = if is_lone && workers[0].load >= FULL { self.full.saturating_add(1) } else { 0 };
+        if is_lone && self.full < KNOBS[1] {
+            return Vec::new();
         }
+        let mut moves = relieve(&mut workers);
+        if !moves.is_empty() && std::mem::take(&mut self.trial) > 0 {
+            self.pause = self.last_pause.map_or(FIRST_PAUSE, |last| LONGEST_PAUSE.min(PAUSE_GROWTH * last));
+            self.last_pause = Some(self.pause);
+            self.caution = LIGHT - SURELY_LIGHT.max(AFTER_FAILURE * self.joined);
+        }
+        let limit = if self.pause > 0 { SURELY_LIGHT.max(AFTER_FAILURE * self.joined) } else { LIGHT };
+        let limit = if KNOBS[0] == 1 { LIGHT - self.caution } else { limit };
         let at_work = at_work(&workers);
         if let &[to, .., from] = &at_work[..]
             && moves.is_empty()
@@ -75,18 +103,19 @@ impl Balance {
         }
         match at_work[..] {
             [one, other, ..]
-                if workers[one].load + workers[other].load < LIGHT - self.caution
+                if workers[one].load + workers[other].load < limit
                     && workers[other].load < FULL
                     && moves.is_empty() =>
             {
-                self.light += reviews;
-                if self.light >= LIGHT_REVIEWS {
+                self.light = LIGHT_REVIEWS.min(self.light + reviews);
+                if self.light >= KNOBS[2] {
                     let (to, from) = (one.min(other), one.max(other));
-                    self.trial = (workers[to].load + workers[from].load, LIGHT_REVIEWS);
+                    (self.joined, self.trial) = (workers[to].load + workers[from].load, LIGHT_REVIEWS);
                     moves.extend(workers[from].links.iter().map(|&(link, _)| Move::Link { link, to }));
                 }
             }
-            _ => self.light = 0,
+            _ if KNOBS[0] == 1 => self.light = 0,
+            _ => self.light = self.light.saturating_sub(HEAVY_REVIEW * reviews),
         }
         self.settling = if moves.is_empty() { 0 } else { SETTLING_REVIEWS };
         moves
