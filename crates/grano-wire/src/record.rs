@@ -286,6 +286,25 @@ structs! {
     }
 }
 
+impl<'a> Frame<'a> {
+    /// Takes the next frame in place of this one. The arms are alike, but each is compiled for its own kind, so that the
+    /// fields of a message or a reply go straight to their places.
+    #[inline(always)]
+    pub fn read_over(&mut self, input: &mut &'a [u8]) -> Result<(), Malformed> {
+        #[inline(never)]
+        fn read_other<'a>(frame: &mut Frame<'a>, mut input: &'a [u8]) -> Result<&'a [u8], Malformed> {
+            *frame = Frame::next(&mut input)?;
+            Ok(input)
+        }
+        match **input {
+            [0, ..] => *self = Frame::next(input)?,
+            [1, ..] => *self = Frame::next(input)?,
+            _ => *input = read_other(self, input)?,
+        }
+        Ok(())
+    }
+}
+
 enums! {
     Packet<'a> { 0 Batch(batch), }
     Frame<'a> {

@@ -44,6 +44,9 @@ pub enum Left<H: Host> {
     Errand(Errand<H>),
 }
 
+/// Room for so many is kept, so that it need not grow again for each of its owner's turns.
+const SPARE_STEPS: usize = 32;
+
 /// It belongs to a slot, so it may have steps for a link that has gone.
 pub struct Tray<H: Host> {
     owner: AtomicU8,
@@ -108,10 +111,13 @@ impl<H: Host> Tray<H> {
     /// Has `take` take each step, in order. Only the holder of the link's lock may.
     pub fn empty(&self, mut take: impl FnMut(LinkKey, Left<H>)) {
         let empty = Contents { steps: Vec::new(), bytes: 0 };
-        let Contents { steps, .. } = std::mem::replace(&mut *self.contents.lock(), empty);
-        steps.into_iter().for_each(|(link, step)| take(link, step));
+        let Contents { mut steps, .. } = std::mem::replace(&mut *self.contents.lock(), empty);
+        steps.drain(..).for_each(|(link, step)| take(link, step));
         self.is_stuck.store(false, Relaxed);
-        let contents = self.contents.lock();
+        let mut contents = self.contents.lock();
+        if contents.steps.is_empty() && steps.capacity() <= SPARE_STEPS {
+            contents.steps = steps;
+        }
         self.has_any.store(!contents.steps.is_empty(), Release);
     }
 }

@@ -1,12 +1,12 @@
 //! Taking packets in, in any order and any number of times.
 
+use std::mem::MaybeUninit;
 use std::ops::ControlFlow;
 
 use grano_wire::{
     Batch, Body, Descriptor, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Record, Result, Target, Time,
     Tree, buffer, clip, decode, each,
 };
-use smallvec::SmallVec;
 
 use crate::accounts::Resource;
 use crate::host::{Hand, Host};
@@ -281,17 +281,18 @@ impl<H: Host> Link<H> {
         for _ in 0..from {
             Frame::next(&mut rest)?;
         }
-        let mut group = SmallVec::<[Frame<'_>; LOOK_AHEAD]>::new();
+        // Filling it beforehand would cost a lone frame more than reading that does.
+        let mut room = [const { MaybeUninit::uninit() }; LOOK_AHEAD];
         loop {
-            group.clear();
-            while !rest.is_empty() && group.len() < LOOK_AHEAD {
-                group.push(Frame::next(&mut rest)?);
+            let mut count = 0;
+            while !rest.is_empty() && count < LOOK_AHEAD {
+                room[count].write(Frame::Stay).read_over(&mut rest)?;
+                count += 1;
             }
-            if group.is_empty() {
-                return Ok(None);
-            }
-            self.look_ahead(&group);
-            for frame in &group {
+            // SAFETY: so many have just been written.
+            let group @ [_, ..] = (unsafe { room[..count].assume_init_ref() }) else { return Ok(None) };
+            self.look_ahead(group);
+            for frame in group {
                 let is_name = matches!(frame, Frame::Name { .. });
                 if !self.is_open() {
                     return Ok(None);

@@ -32,6 +32,8 @@ pub(crate) struct Written<H: Host> {
 }
 
 impl<H: Host> Written<H> {
+    const NOTHING: Self = Written { bytes: Vec::new(), certified: 0, is_ordered: false, own_export: None };
+
     pub fn is_hand_off(&self) -> bool {
         self.certified > 0
     }
@@ -129,10 +131,13 @@ impl<H: Host> Link<H> {
         references: Vec<Reference<H>>,
         behind: Behind,
     ) -> Written<H> {
-        let mut out = Written { bytes: Vec::new(), certified: 0, is_ordered: false, own_export: None };
-        if !caps.is_empty() {
-            self.write_each(s, caps, references, behind, &mut out);
+        if caps.is_empty() && references.capacity() == 0 {
+            // Dropping it would take a call to find that it has nothing.
+            std::mem::forget(references);
+            return Written::NOTHING;
         }
+        let mut out = Written::NOTHING;
+        self.write_each(s, caps, references, behind, &mut out);
         out
     }
 

@@ -99,7 +99,12 @@ impl Remote {
 
     #[inline]
     pub fn following(&self) -> Option<&Arc<Following<Cap>>> {
-        if self.place.load(Relaxed) & FOLLOWS == 0 { None } else { self.extras().following.as_ref() }
+        if self.follows() { self.extras().following.as_ref() } else { None }
+    }
+
+    #[inline(always)]
+    pub fn follows(&self) -> bool {
+        self.place.load(Relaxed) & FOLLOWS != 0
     }
 
     /// Where its counts of one-way messages are, or will be.

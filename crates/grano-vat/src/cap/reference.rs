@@ -94,6 +94,31 @@ impl Cap {
     /// The same with its guards taken off too: what it is, as opposed to what its holder may do with it.
     #[inline]
     pub(crate) fn end(&self) -> &Cap {
+        match &self.0 {
+            Kind::Object(_) => self,
+            Kind::Remote(remote) if !remote.follows() => self,
+            _ => self.find_end(),
+        }
+    }
+
+    #[inline(never)]
+    fn find_end(&self) -> &Cap {
+        let mut cap = self;
+        loop {
+            cap = match &cap.0 {
+                Kind::Wrapped(wrapped) => &wrapped.cap,
+                Kind::Promise(promise) if let Some(next) = promise.resolution() => next,
+                Kind::Remote(remote) if !remote.follows() => return cap,
+                Kind::Gated(gated) if gated.following().is_none() => return cap,
+                Kind::Remote(_) | Kind::Gated(_) => return cap.end_of_moved(),
+                Kind::Object(_) | Kind::Promise(_) | Kind::Broken(_) => return cap,
+            };
+        }
+    }
+
+    /// For one that may have moved.
+    #[inline(never)]
+    fn end_of_moved(&self) -> &Cap {
         let mut cap = self.shortest();
         while let Kind::Wrapped(wrapped) = &cap.0 {
             cap = wrapped.cap.shortest();

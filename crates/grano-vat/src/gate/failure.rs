@@ -111,7 +111,8 @@ impl Gates {
     /// Whether its messages must wait, because a ledger's lease has lapsed.
     #[inline]
     pub fn awaits_lease(&self, now: Time) -> bool {
-        self.row().is_some_and(|row| row.tenures().any(|tenure| !tenure.holds_at(now)))
+        self.row()
+            .is_some_and(|row| row.tenure.is_some() && row.tenures().any(|tenure| !tenure.holds_at(now)))
             && self.failure(now).is_none()
     }
 

@@ -262,11 +262,7 @@ impl Tenant {
         if LINE != FREEING {
             self.rotation = kind;
         }
-        match kind {
-            0 => Work::Turn { is_urgent: LINE == URGENT },
-            1 => Work::Task,
-            _ => Work::Dispose,
-        }
+        [Work::Turn { is_urgent: LINE == URGENT }, Work::Task, Work::Dispose][usize::from(kind)]
     }
 
     #[inline(always)]

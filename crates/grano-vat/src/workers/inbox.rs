@@ -14,6 +14,9 @@ use crate::mailbox::Delivery;
 use crate::run::Command;
 use crate::vat::Tables;
 
+/// Room for so many is kept, so that it need not grow again for each turn.
+const SPARE_MAIL: usize = 64;
+
 pub(crate) struct Inbox {
     pub env: Arc<dyn Env>,
     pub commands: SegQueue<Command>,
@@ -109,14 +112,16 @@ impl Tables {
     fn open_all(&mut self) {
         let mut waiting = self.inbox.mail.lock();
         self.inbox.has_mail.store(false, Relaxed);
-        let all = std::mem::take(&mut *waiting);
+        let mut all = std::mem::replace(&mut *waiting, std::mem::take(&mut self.spare_mail));
         drop(waiting);
         self.refresh();
-        for (peer, mail) in all {
+        for (peer, mail) in all.drain(..) {
             if self.has_tenant(peer) {
                 self.open(peer, mail);
             }
         }
+        all.shrink_to(SPARE_MAIL);
+        self.spare_mail = all;
     }
 
     /// Queues a message from this node, unless it is beyond its ration. It must then be refused.
