@@ -133,7 +133,7 @@ pub trait Host: Gatekeeper + Sized {
     /// Whether an export is behind gates, and keeps an object.
     fn may_die(packed: &Self::Packed) -> bool;
     fn weak_gates(cap: &Self::Cap) -> Self::WeakGates;
-    /// [`Self::is_dead`], of an object's own gates and of the present.
+    /// [`Self::is_dead`], of an object's own gates and of the time when the host last read its clock.
     fn has_dead_gates(&self, object: &Self::Cap) -> bool;
     fn is_dead(gates: &Self::WeakGates, now: Time) -> bool;
     /// If an earlier look, at least `grace` ago, found such an export dead: the same reference without the object.

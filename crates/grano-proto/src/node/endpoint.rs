@@ -111,11 +111,14 @@ impl<H: Host> Endpoint<H> {
     /// The steps that have been left for the link come first.
     #[inline(always)]
     pub(super) fn with<R>(&mut self, key: LinkKey, step: impl FnOnce(Option<&mut Link<H>>) -> R) -> R {
-        if self.has_company() && self.links.tray(key).has_any() && Rule::EmptyTrayFirst.holds() {
+        let is_alone = !self.has_company();
+        if !is_alone && self.links.tray(key).has_any() && Rule::EmptyTrayFirst.holds() {
             self.empty_tray(key);
         }
         self.pass_interlude();
-        let mut slot = self.slots.slot(key, &self.links).lock();
+        // SAFETY: a further endpoint is made only from a borrowed one, so none appears while this is borrowed. Links
+        // are reached only through endpoints, and a step is lent none.
+        let (slot, guard) = unsafe { self.slots.slot(key, &self.links).hold(is_alone) };
         let mut loan = slot
             .as_deref_mut()
             .filter(|link| link.id.key == key)
@@ -123,8 +126,8 @@ impl<H: Host> Endpoint<H> {
         let result = step(loan.as_mut().map(|loan| &mut *loan.link));
         if loan.is_some_and(|loan| loan.link.end_step()) {
             let dismantled =
-                take_leavings(&mut slot, &mut self.agenda, &mut self.errands, || self.host.wake(self.worker));
-            drop(slot);
+                take_leavings(slot, &mut self.agenda, &mut self.errands, || self.host.wake(self.worker));
+            drop(guard);
             dismantled.into_iter().for_each(|link| self.forget(&link));
             self.carry_errands();
         }

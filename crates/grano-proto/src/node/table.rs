@@ -12,18 +12,38 @@ use crate::link::state::Link;
 use crate::link::tray::Tray;
 use crate::slab::Id;
 
+pub(super) type Contents<H> = Option<Box<Link<H>>>;
+
 /// It may hold a later link than the one that was asked for.
 pub(super) struct Slot<H: Host> {
-    link: CachePadded<Mutex<Option<Box<Link<H>>>>>,
+    link: CachePadded<Mutex<Contents<H>>>,
     /// Other workers read this for each message, so it is kept apart from the lock.
     pub tray: Arc<Tray<H>>,
 }
 
 impl<H: Host> Slot<H> {
     #[inline(always)]
-    pub fn lock(&self) -> MutexGuard<'_, Option<Box<Link<H>>>> {
+    pub fn lock(&self) -> MutexGuard<'_, Contents<H>> {
         touch(1);
         crate::spin::lock(&self.link, crate::spin::Guarded::Link)
+    }
+
+    /// The same, with the lock left out if the node `is_alone`. The guard must outlast every use of the link.
+    ///
+    /// # Safety
+    ///
+    /// If so, the caller must hold the node's only endpoint, and reach the slot in no other way meanwhile.
+    #[inline(always)]
+    #[expect(clippy::mut_from_ref, reason = "the guard or the caller vouches for it")]
+    pub unsafe fn hold(&self, is_alone: bool) -> (&mut Contents<H>, Option<MutexGuard<'_, Contents<H>>>) {
+        let guard = if is_alone {
+            touch(1);
+            None
+        } else {
+            Some(self.lock())
+        };
+        // SAFETY: either it is locked, or nobody else can get here.
+        (unsafe { &mut *self.link.data_ptr() }, guard)
     }
 }
 
@@ -69,7 +89,7 @@ impl<H: Host> Links<H> {
     }
 
     #[inline(always)]
-    pub fn lock(&self, key: LinkKey) -> MutexGuard<'_, Option<Box<Link<H>>>> {
+    pub fn lock(&self, key: LinkKey) -> MutexGuard<'_, Contents<H>> {
         self.slot(key).lock()
     }
 

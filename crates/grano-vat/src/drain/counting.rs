@@ -25,7 +25,12 @@ impl Reach {
         let has_any =
             |(_, host): &(_, &Arc<Peer>)| target.gates().needs_lease() || host.kept_for.get().is_some();
         let Some((_, host)) = target.hosted().filter(has_any) else { return Reach::Nobody };
-        target.leaderships().fold(Reach::Nobody, |so_far, tenure| so_far.through(tenure, host.id))
+        let mut reach = Reach::Nobody;
+        // A fold would not be inlined, and would pass each step's result through memory.
+        for tenure in target.leaderships() {
+            reach = reach.through(tenure, host.id);
+        }
+        reach
     }
 }
 

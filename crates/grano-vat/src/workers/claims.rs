@@ -11,7 +11,7 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 
 use grano_proto::WorkerId;
 use grano_proto::rules::Rule;
@@ -34,6 +34,14 @@ pub(crate) struct Claims {
 
 fn holder(row: u32) -> Option<WorkerId> {
     (row >= ONE).then_some(WorkerId((row % ONE) as u8))
+}
+
+/// Until a second worker joins, the first one's lock keeps all writers apart. Returns the row as it was.
+#[inline(always)]
+fn change_alone(row: &AtomicU32, change: impl FnOnce(u32) -> u32) -> u32 {
+    let before = row.load(Relaxed);
+    row.store(change(before), Release);
+    before
 }
 
 impl Rows {
@@ -73,18 +81,26 @@ impl Claims {
     #[inline(always)]
     pub fn take(&self, object: ObjectId, preferred: WorkerId) -> WorkerId {
         let add = |row: u32| Some(if row < ONE { ONE + u32::from(preferred.0) } else { row.strict_add(ONE) });
-        let (first, later) = (self.first.of(object), self.later.get());
-        let (Ok(before) | Err(before)) = first
-            .fetch_update(AcqRel, Acquire, |row| add(row).filter(|_| later.is_none() || row >= ONE))
-            .or_else(|row| {
-                later.map_or(Err(row), |later| later.of(object).fetch_update(AcqRel, Acquire, add))
-            });
+        let first = self.first.of(object);
+        let before = match self.later.get() {
+            None => change_alone(first, |row| add(row).unwrap_or(row)),
+            Some(later) => {
+                let (Ok(before) | Err(before)) = first
+                    .fetch_update(AcqRel, Acquire, |row| add(row).filter(|_| row >= ONE))
+                    .or_else(|_| later.of(object).fetch_update(AcqRel, Acquire, add));
+                before
+            }
+        };
         holder(before).filter(|_| Rule::ClaimObjects.holds()).unwrap_or(preferred)
     }
 
+    /// Call it under a worker's lock.
     #[inline]
     pub fn release(&self, object: ObjectId) {
-        let before = self.row(object).fetch_sub(ONE, Release);
+        let before = match self.later.get() {
+            None => change_alone(self.first.of(object), |row| row - ONE),
+            Some(_) => self.row(object).fetch_sub(ONE, Release),
+        };
         debug_assert!(before >= ONE, "a claim is released once");
     }
 
