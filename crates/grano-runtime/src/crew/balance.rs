@@ -25,11 +25,6 @@ const SURELY_LIGHT: f32 = 0.75;
 /// A move shows in the loads after this many reviews.
 const SETTLING_REVIEWS: u32 = 3;
 
-static KNOBS: std::sync::LazyLock<[u32; 3]> = std::sync::LazyLock::new(|| {
-    [("OLD_RULE", 0), ("LONE", 0), ("LIGHT_REVIEWS", LIGHT_REVIEWS)]
-        .map(|(name, default)| std::env::var(name).map_or(default, |it| it.parse().unwrap()))
-});
-
 /// One worker, which need not have started.
 pub(super) struct Reading<Link> {
     pub(super) load: f32,
@@ -60,8 +55,6 @@ pub(super) struct Balance {
     /// The pause after the last failure, unless a try has worked since, and what is left of it.
     last_pause: Option<u32>,
     pause: u32,
-    full: u32,
-    caution: f32,
 }
 
 impl Balance {
@@ -73,7 +66,6 @@ impl Balance {
     ) -> Vec<Move<Link>> {
         self.settling = self.settling.saturating_sub(reviews);
         self.pause = self.pause.saturating_sub(reviews);
-        self.caution = (self.caution - 0.00005 * reviews as f32).max(0.);
         if (1..=reviews).contains(&self.trial) {
             self.last_pause = None;
         }
@@ -81,19 +73,12 @@ impl Balance {
         if self.settling > 0 {
             return Vec::new();
         }
-        let is_lone = workers[1..].iter().all(|other| other.links.is_empty());
-        self.full = if is_lone && workers[0].load >= FULL { self.full.saturating_add(1) } else { 0 };
-        if is_lone && self.full < KNOBS[1] {
-            return Vec::new();
-        }
         let mut moves = relieve(&mut workers);
         if !moves.is_empty() && std::mem::take(&mut self.trial) > 0 {
             self.pause = self.last_pause.map_or(FIRST_PAUSE, |last| LONGEST_PAUSE.min(PAUSE_GROWTH * last));
             self.last_pause = Some(self.pause);
-            self.caution = LIGHT - SURELY_LIGHT.max(AFTER_FAILURE * self.joined);
         }
         let limit = if self.pause > 0 { SURELY_LIGHT.max(AFTER_FAILURE * self.joined) } else { LIGHT };
-        let limit = if KNOBS[0] == 1 { LIGHT - self.caution } else { limit };
         let at_work = at_work(&workers);
         if let &[to, .., from] = &at_work[..]
             && moves.is_empty()
@@ -108,13 +93,12 @@ impl Balance {
                     && moves.is_empty() =>
             {
                 self.light = LIGHT_REVIEWS.min(self.light + reviews);
-                if self.light >= KNOBS[2] {
+                if self.light >= LIGHT_REVIEWS {
                     let (to, from) = (one.min(other), one.max(other));
                     (self.joined, self.trial) = (workers[to].load + workers[from].load, LIGHT_REVIEWS);
                     moves.extend(workers[from].links.iter().map(|&(link, _)| Move::Link { link, to }));
                 }
             }
-            _ if KNOBS[0] == 1 => self.light = 0,
             _ => self.light = self.light.saturating_sub(HEAVY_REVIEW * reviews),
         }
         self.settling = if moves.is_empty() { 0 } else { SETTLING_REVIEWS };
@@ -212,8 +196,38 @@ mod tests {
     fn two_workers_seldom_try_again_to_become_one_that_was_too_full() {
         let mut node = Node::default();
         node.run(&[0.55; 2], 100);
+        // Each try is two moves. After those of the first minute, there is one a minute.
+        assert_eq!(node.run(&[0.55; 2], 5900), (2 * 3, [0.55, 0.55, 0., 0.]));
         assert_eq!(node.run(&[0.55; 2], 3000), (0, [0.55, 0.55, 0., 0.]));
+        assert_eq!(node.run(&[0.55; 2], 60_000), (2 * 10, [0.55, 0.55, 0., 0.]));
         assert_eq!(node.run(&[0.4; 2], 100), (1, [0.8, 0., 0., 0.]));
+    }
+
+    #[test]
+    fn a_burst_that_spoils_one_try_keeps_two_workers_apart_for_seconds_at_most() {
+        let mut node = Node::default();
+        for _ in 0..10 {
+            node.run(&[0.8; 2], 100);
+            while node.places != [0; 2] {
+                node.run(&[0.42; 2], 1);
+            }
+            node.run(&[0.8; 2], 10);
+            node.run(&[0.42; 2], 200);
+            assert_eq!(node.places, [0; 2]);
+            node.run(&[0.42; 2], 100);
+        }
+    }
+
+    #[test]
+    fn nor_do_short_bursts_that_come_often() {
+        let mut node = Node::default();
+        node.run(&[0.8; 2], 100);
+        let is_one = |_| {
+            node.run(&[0.8; 2], 3);
+            node.run(&[0.3; 2], 27);
+            node.places == [0; 2]
+        };
+        assert!((0..5).any(is_one));
     }
 
     #[test]
