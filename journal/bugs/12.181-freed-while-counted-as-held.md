@@ -1,4 +1,4 @@
-# 12.181: the checker says that four objects were freed while they were held (open)
+# 12.181: opening a ticket freed an object that other peers held
 
 **Found by** `federation` on 500 machines with faults, at 17d12099 and seed 52062 ([the run](../where-the-time-goes.md)). Node 21 had fallen over 12 s behind, and several of its links had ended for silence. The report said:
 
@@ -11,7 +11,9 @@ P4 at node 21: object 21:25390 was freed at 80.785 s, though it was held until 8
 
 The load ended at 80 s, and holders let go of everything within about 2 s of that. Clocks agreed within 166 ms.
 
-**Not traced.** The run kept only its summaries, and the report did not say who had claimed each object, or how. It now does. The checker's rule is unchanged.
+[The cause](#the-cause) is at the end. What comes before it is how we looked in the wrong places.
+
+The run kept only its summaries, and the report did not say who had claimed each object, or how. It now does. The checker's rule is unchanged.
 
 ## What the lease allows
 
@@ -59,3 +61,30 @@ So the claim was for a reference that its holder took for working, and not for a
 The load also ended at 80 s, so the 30 s may be chance: all five frees fell while holders were letting go. Three runs on one machine, with 24 and 60 nodes and a third of them paused (seeds 53001 to 53003), had none.
 
 **The question for 500 machines:** what did each node do with such an object? `grano bench machine` now takes `--history`, so the same run can say.
+
+The first such run, with seed 53012 and the code of cbb0bd26, had 17, all at node 243. Its delays were set after its setup had begun, so its times say nothing. We gave the machines back after it.
+
+## The cause
+
+All five objects that we looked up had been minted with `mint_for`, and each was freed 0.3 s before an open of its ticket was answered. Their holders were still sending on the plain references that they had got at the start.
+
+It was the fix for [6.65](6.65-two-instances.md). An instance that the program has minted in hand was dropped when its ticket was first opened in a later term of the ledger, whoever held it.
+So it needed a ledger that had lapsed or been away, and it showed when the load ended because the benchmark then opens every ticket. Nothing was wrong with counting, lingering or certificates. Each holder's next call would have failed as broken, but nothing told her before.
+
+## The choices
+
+| Choice | Against it |
+|---|---|
+| Drop it as before, and tell its holders | It breaks the promise that a held object lives. Finding the holders takes a scan of every export. |
+| Put the restored state into the old object | Its holders' changes vanish with no error. |
+| Let tickets open the old instance again | It lacks what was changed while a keeper served the tenant. |
+| Never drop it, as in 0.5.0 | The program goes on writing to an instance that its tickets no longer open, also when nobody else has it. |
+| **Drop it unless another peer has had a plain reference** | Those peers and the ticket's holders then use two instances, as they did during the takeover. |
+
+We took the last. An object has one bit, which is set when it goes to another peer behind no gate that ends with a ledger's term. So a reference from a ticket does not count, and nor does any once the tenant has left the node.
+The two instances stay listed under 6.65. `one_that_another_peer_holds_lives_on_after_a_takeover` fails without the fix.
+
+## Another report of the same promise
+
+Four runs of `quiet-links` and `full-node` at once on four cores, with seed 53600, had up to 15 such reports, in both 17d12099 and cbb0bd26. Their certificates last 6 s, and links lapsed for want of CPU.
+By the first table a host then frees from *S* + 8.5 s, and a holder hears by *S* + 20.1 s. The reports' overlaps, of up to 10.4 s, fit in that gap, where the session is no longer live. We did not confirm that from a history. Such a run fails anyway, for its broken references.

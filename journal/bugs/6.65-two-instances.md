@@ -13,6 +13,7 @@ So after 5 s the `&self` calls are dropped where they wait. Their references hav
 
 **An object that the program minted in hand** was left alone, since its own reference has no gate. Waiting would close the tickets for as long as the program holds it, and serving it again would show a state from before the takeover.
 So it is now dropped like any other, once its tenant has been away and it is opened again. The program's reference then fails.
+That also freed objects which other peers held, so [12.181](12.181-freed-while-counted-as-held.md) leaves those alone again, and they stay open here.
 
 **Still open.** A facet that is replaced within one term. A method that deletes its facet's object waits for the next instance itself, so waiting for that method lost its answer.
 A deletion could go by `facet_of` and restore nothing. But that goes by names: a facet `a/b/c` of the object `a/b` would lose its tickets for good when `a` is deleted, and so would one that can do without its object. It was not built.

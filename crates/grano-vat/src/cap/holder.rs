@@ -67,8 +67,10 @@ impl Peer {
 
     /// A local object as this peer holds it. `None` if `object` is that already.
     pub(crate) fn hold(self: &Arc<Self>, object: &Cap) -> Option<Cap> {
-        let (_, host) = object.hosted()?;
-        if Arc::ptr_eq(host, self) && object.holder().is_some() && !object.is_renewed() {
+        let (hosted, host) = object.hosted()?;
+        if !Arc::ptr_eq(host, self) {
+            object.note_given(hosted);
+        } else if object.holder().is_some() && !object.is_renewed() {
             return Some(object.passed_to(None).renewed());
         }
         // A relay holds nothing for itself.

@@ -24,7 +24,7 @@ pub(crate) struct Object {
     pub word: AtomicU64,
     /// Its place in the cycle collector's books.
     pub standing: AtomicU32,
-    /// The slot of one of its exports, plus one.
+    /// The slot of one of its exports, plus one, and [`GIVEN`].
     pub export_slot: AtomicU32,
     pub servant: RwLock<Option<Box<dyn Servant>>>,
 }
@@ -45,6 +45,9 @@ pub(crate) const FORWARDS: u64 = 64;
 /// See [`Servant::forwarding_methods`].
 pub(crate) const FACET: u64 = 128;
 pub(crate) const FLAGS: u64 = 255;
+
+/// See [`Cap::was_given_for_good`].
+pub(crate) const GIVEN: u32 = 1 << 31;
 
 impl Object {
     pub fn new(servant: Box<dyn Servant>, owner: Option<&Arc<Peer>>) -> Arc<Object> {
@@ -165,6 +168,19 @@ impl Cap {
     pub(crate) fn hosted(&self) -> Option<(&Arc<Object>, &Arc<Peer>)> {
         let object = self.object()?;
         Some((object, object.owner()?))
+    }
+
+    /// This reference to `object` is going to another peer.
+    #[inline]
+    pub(crate) fn note_given(&self, object: &Object) {
+        if object.export_slot.load(Relaxed) & GIVEN == 0 && !self.gates().needs_lease() {
+            object.export_slot.fetch_or(GIVEN, Relaxed);
+        }
+    }
+
+    /// Whether another peer has ever had a reference to this local object that a ledger's move does not end.
+    pub fn was_given_for_good(&self) -> bool {
+        self.object().is_some_and(|object| object.export_slot.load(Relaxed) & GIVEN != 0)
     }
 
     /// For a message that is being queued, so that the object's state is in the cache by its turn.

@@ -278,3 +278,54 @@ async fn so_it_is_after_a_takeover_and_its_reference_says_so() -> Result<()> {
     assert!(sent.await.is_err(), "a message was lost in silence");
     Ok(())
 }
+
+#[derive(grano::Trace)]
+struct Lender(grano::Ref<Note>);
+
+#[grano::object]
+impl Lender {
+    pub fn note(&self) -> grano::Ref<Note> {
+        self.0.clone()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_another_peer_holds_lives_on_after_a_takeover() -> Result<()> {
+    for is_neighbour in [false, true] {
+        let cluster = Cluster::in_memory(true).await;
+        let (carol, neighbour) = (cluster.carol().await, cluster.node(0).peer("bob").await?);
+        let bob = if is_neighbour { &neighbour } else { &cluster.alice };
+        let note = carol.host(Note::load("plan")?);
+        let grant = carol.mint_for(&note, "plan").outright().await?;
+        let lender = carol.host(Lender(note));
+        let door = carol.mint_for(&lender, "door").first_contact().outright().await?;
+        let held = bob.open::<Lender>(door.ticket()).note().await?;
+        held.push(1).await?;
+
+        cluster.node(0).drain().await?;
+        cluster.await_takeover().await;
+        cluster.node(0).undrain();
+        cluster.await_home().await;
+        cluster.alice.open::<Note>(grant.ticket()).key().await?;
+        assert_eq!(held.lines().await?, [1]);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_was_only_opened_by_its_ticket_does_not() -> Result<()> {
+    let cluster = Cluster::in_memory(true).await;
+    let carol = cluster.carol().await;
+    let held = carol.host(Note::load("plan")?);
+    let grant = carol.mint_for(&held, "plan").outright().await?;
+    let opened = cluster.alice.open::<Note>(grant.ticket()).await?;
+    opened.push(1).await?;
+
+    cluster.node(0).drain().await?;
+    cluster.await_takeover().await;
+    cluster.node(0).undrain();
+    cluster.await_home().await;
+    cluster.alice.open::<Note>(grant.ticket()).key().await?;
+    assert!(held.key().await.unwrap_err().is_broken());
+    Ok(())
+}

@@ -83,7 +83,8 @@ struct Instance {
 pub(in crate::durable) enum Maker {
     /// Every reference to it has broken by the time that its name needs another instance.
     Node,
-    /// It was minted in hand, and the program may go on using it until its tenant has been away.
+    /// It was minted in hand, and the program may go on using it until its tenant has been away, or for good once
+    /// another peer has it.
     Program,
 }
 
@@ -140,6 +141,7 @@ impl Services {
             let has_left = instance.tenure.as_ptr() != Arc::as_ptr(&term.tenure);
             match instance.object.upgrade() {
                 None => self.instances.named.until_dropped(row).await,
+                Some(object) if instance.maker == Maker::Program && may_be_held(&object) => {}
                 // Whoever keeps a broken reference must not keep the state, to be dropped at any time.
                 Some(object) if instance.maker == Maker::Node || has_left => {
                     let Some(pause) = object.pause().map(Arc::new) else { continue };
@@ -155,6 +157,11 @@ impl Services {
         }
         Ok(())
     }
+}
+
+/// Whether another peer may have a reference to it that still works. No object is dropped under one.
+fn may_be_held(object: &Cap) -> bool {
+    object.was_given_for_good() && object.local_peer().is_some_and(|host| !host.is_removed())
 }
 
 /// Drops an object's state, unless a method keeps hold of it. This blocks.
