@@ -1,5 +1,6 @@
 //! Runs the real `grano` binary as its users do.
 
+mod absentees;
 mod addresses;
 mod admin;
 mod arguments;
@@ -18,6 +19,7 @@ mod logs;
 mod memory;
 mod ocapn;
 mod operations;
+mod overview;
 mod posts;
 mod recovery;
 mod relays;
