@@ -154,7 +154,9 @@ impl Vat {
         else {
             return state.unlocked(|| ());
         };
-        let object = next.as_ref().expect("it has been cleared").object().id();
+        let cleared = next.as_ref().expect("it has been cleared");
+        let (object, arrived, began) = (cleared.object().id(), cleared.arrived, state.host.last_seen);
+        // Nothing can panic once it has been moved, or it would be copied for the sake of that.
         let Some(delivery) = next else { return };
         invoke::open(
             state,
@@ -165,6 +167,7 @@ impl Vat {
                 self.start_turn(state, peer, context, call, (&mut Some(entered), &mut Some(underway)));
             },
         );
+        state.host.time_turn(peer, object, arrived, began);
         state.host.common.claims.release(object);
     }
 
@@ -204,7 +207,9 @@ impl Vat {
         let (now, tenant) = (state.host.last_seen, state.host.tenant(peer));
         let task = tenant.tasks.pop_front().expect("it has one");
         tenant.polls_due = tenant.polls_due.saturating_sub(1);
+        crate::timing::set_method(None);
         self.as_job(state, peer, || contain_panic(|| self.env.poll(task)));
+        state.host.time_poll(peer, now);
         state.host.finish(peer, now, None);
     }
 
