@@ -1,9 +1,9 @@
 //! Files in `/dev/shm`, which outlive the process, end with the boot, and are in no snapshot of a disk.
 
 use std::{
-    fs::{self, DirBuilder, File},
+    fs::{self, File},
     io,
-    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, symlink},
+    os::unix::fs::{FileExt, symlink},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Folder, MemberId, codec,
+    own_folder::{create_private, own_folder_in},
     raft::{Promises, Slate},
 };
 
@@ -50,22 +51,15 @@ impl Tally {
 }
 
 fn open_site(folder: &Path, name: u128) -> io::Result<(PathBuf, File)> {
-    let user = rustix::process::geteuid().as_raw();
-    let root = Path::new(MEMORY).join(format!("grano-{user}"));
-    let create = |path| DirBuilder::new().recursive(true).mode(0o700).create(path);
     if rustix::fs::statfs(MEMORY)?.f_type != TMPFS {
         return Err(io::Error::other("it is not in memory"));
     }
-    create(&root)?;
-    let found = fs::symlink_metadata(&root)?;
-    if !found.is_dir() || found.uid() != user || found.mode() & 0o077 != 0 {
-        return Err(io::Error::other(format!("{} is not this user's alone", root.display())));
-    }
+    let root = own_folder_in(Path::new(MEMORY))?;
     for site in fs::read_dir(&root)? {
         let _ = remove_if_orphaned(&site?.path());
     }
     let site = root.join(format!("{name:032x}"));
-    create(&site)?;
+    create_private(&site)?;
     let lock = File::open(&site)?;
     lock.lock_shared()?;
     let _ = fs::remove_file(site.join(FOLDER));

@@ -80,7 +80,7 @@ pub use steps::cancelling::caller_cut_off;
 pub use steps::flush::LONGEST_FLUSH;
 pub use steps::inspect::{Holding, LinkStatus};
 pub use steps::moving::Follower;
-pub use steps::recalling::recalled;
+pub use steps::recalling::{Dropped, recalled};
 pub use steps::relayed::OTHERS_PATIENCE;
 pub use steps::shutting::{AwaitedSender, FOR_SENDERS_TO_FACETS, Opening};
 pub use steps::shutting_gates::AwaitedHolder;

@@ -296,7 +296,7 @@ impl Mallory {
             10 => Frame::Behind { session, object: rng.bool().then_some(object), is_fed: true },
             11 => Frame::Chunk { upload: rng.u8(..4), first: rng.bool(), bytes },
             12 => Frame::Watch { export },
-            13 => Frame::Gone { session, export, object, fault: LIE },
+            13 => Frame::Gone { session, export, object, fault: LIE, is_exact: true },
             14 => Frame::Forget { name: rng.u32(..=self.names) },
             15 => Frame::Break { session, seen: u64::MAX, has_moved: false, is_exact: true, reason: "spite" },
             16 => Frame::Broken { session, is_exact: true },

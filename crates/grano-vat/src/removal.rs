@@ -53,9 +53,8 @@ impl Vat {
         self.retire_stopped(stopped, have_moved);
     }
 
-    /// A move has waited for its peers' forwards already.
     fn retire_stopped(&self, mut peers: Vec<Arc<Peer>>, have_moved: bool) {
-        peers.retain(|peer| have_moved || !peer.retires_behind_forwards());
+        peers.retain(|peer| !peer.retires_behind_forwards(have_moved));
         self.retire(&peers);
     }
 
@@ -63,16 +62,20 @@ impl Vat {
     pub(crate) fn retire(&self, peers: &[Arc<Peer>]) {
         for few in peers.chunks(PEERS_AT_ONCE) {
             // First, so that each waiting call is told for certain that it did not run.
-            let mut state = self.empty_mailboxes(few);
-            few.iter().for_each(|peer| peer.is_removed.store(true, SeqCst));
-            few.iter().for_each(|peer| state.remove_peer(peer.id));
-            drop(state);
-            for peer in few {
-                peer.end_presence();
-                peer.clear_root();
-                peer.close_gates();
-                notify_all(&peer.removal);
-            }
+            self.cut_off(self.empty_mailboxes(few), few);
+        }
+    }
+
+    /// Ends their sessions, their gates and all that they hold. It may be repeated.
+    pub(crate) fn cut_off(&self, mut state: Whole<'_>, peers: &[Arc<Peer>]) {
+        peers.iter().for_each(|peer| peer.is_removed.store(true, SeqCst));
+        peers.iter().for_each(|peer| state.remove_peer(peer.id));
+        drop(state);
+        for peer in peers {
+            peer.end_presence();
+            peer.clear_root();
+            peer.close_gates();
+            notify_all(&peer.removal);
         }
     }
 

@@ -93,19 +93,35 @@ impl fmt::Display for Lost {
 #[derive(Clone, PartialEq, Eq)]
 pub struct Error(Arc<Details>);
 
-#[derive(PartialEq, Eq)]
+#[derive(Eq)]
 struct Details {
     kind: ErrorKind,
     is_lost_forward: bool,
     message: Box<str>,
     lost: Lost,
+    follows_all_starts: bool,
+}
+
+/// How an error has come makes it no other.
+impl PartialEq for Details {
+    fn eq(&self, other: &Self) -> bool {
+        let Details { kind, is_lost_forward, message, lost, follows_all_starts: _ } = self;
+        (kind, is_lost_forward, message, lost)
+            == (&other.kind, &other.is_lost_forward, &other.message, &other.lost)
+    }
 }
 
 impl Error {
     /// An error of any kind.
     pub fn new(kind: ErrorKind, message: impl fmt::Display) -> Error {
         let message = message.to_string().into();
-        Error(Arc::new(Details { kind, is_lost_forward: false, message, lost: Lost::default() }))
+        Error(Arc::new(Details {
+            kind,
+            is_lost_forward: false,
+            message,
+            lost: Lost::default(),
+            follows_all_starts: false,
+        }))
     }
 
     /// See [`Error::is_lost_forward`].
@@ -117,6 +133,7 @@ impl Error {
             is_lost_forward: true,
             message,
             lost: Lost::default(),
+            follows_all_starts: false,
         }))
     }
 
@@ -146,10 +163,28 @@ impl Error {
     /// See [`Error::lost`].
     #[doc(hidden)]
     pub fn with_lost(self, lost: Lost) -> Error {
-        if lost == self.lost() {
+        if lost == self.lost() && !self.follows_all_starts() {
             return self;
         }
-        Error(Arc::new(Details { lost, message: self.0.message.clone(), ..*self.0 }))
+        Error(Arc::new(Details {
+            lost,
+            follows_all_starts: false,
+            message: self.0.message.clone(),
+            ..*self.0
+        }))
+    }
+
+    /// Whether this is a host's word of a reference's break, which it gave after naming each one-way message that had
+    /// started. The others never will.
+    #[doc(hidden)]
+    pub fn follows_all_starts(&self) -> bool {
+        self.0.follows_all_starts
+    }
+
+    /// See [`Error::follows_all_starts`].
+    #[doc(hidden)]
+    pub fn after_all_starts(self) -> Error {
+        Error(Arc::new(Details { follows_all_starts: true, message: self.0.message.clone(), ..*self.0 }))
     }
 
     /// Whether both are copies of one error, and do not merely say the same.

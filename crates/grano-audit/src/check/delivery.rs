@@ -249,7 +249,27 @@ fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) 
     };
     let is_shut =
         || handle.messages.iter().any(is_refused_send) && history.may_be_shut(&handle.authority, at);
-    is_calm(history, at) || needs_a_cause || is_undisturbed(history, handle, at) && !is_shut()
+    let has_no_excuse = || is_undisturbed(history, handle, at) || should_have_worked(history, handle, at);
+    is_calm(history, at) || needs_a_cause || has_no_excuse() && !is_shut()
+}
+
+/// Whether nothing can have kept a new reference from working. Its way to its holder may have led through any node.
+fn should_have_worked(history: &History, handle: &Handle, at: Time) -> bool {
+    let mut sources = successors(Some(handle), |it| match it.origin {
+        Origin::Passed(source) | Origin::Returned(source) => Some(&history.handles[&source.handle]),
+        _ => None,
+    });
+    let is_sound = |it: &Handle| {
+        let is_host_settled = history.objects.get(&it.authority.object).is_some_and(|it| it.host.is_settled);
+        // A source that had failed is judged by itself.
+        let has_failed = !std::ptr::eq(it, handle) && it.failures().any(|(seen, _)| seen <= at + SLACK);
+        is_host_settled
+            && it.holders.first().is_some_and(|holder| holder.is_settled)
+            && !matches!(it.origin, Origin::Redeemed { .. } | Origin::Forged)
+            && !has_failed
+    };
+    let first_failure = handle.failures().map(|(at, _)| at).fold(at, Time::min);
+    handle.proven().is_none() && history.is_steady(first_failure) && sources.all(is_sound)
 }
 
 /// Whether its holder had seen a break by `at` that is itself a violation. What follows from that is no further one.

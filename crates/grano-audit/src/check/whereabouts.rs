@@ -40,6 +40,15 @@ impl History {
             || self.gatekeepers(authority, at).into_iter().any(may_have_failed)
     }
 
+    /// Whether no node has had a fault lately that can break a link, and no tenant or ledger has been changing places.
+    pub fn is_steady(&self, at: Time) -> bool {
+        let (since, nodes) = (at.saturating_sub(self.time_to_break()), Vec::from_iter(0..self.nodes));
+        let is_away = |home| self.is_being_handed_back(home, at) || self.was_handed_back(home, at);
+        !self.was_disturbed(&nodes, at)
+            && !nodes.iter().copied().any(is_away)
+            && self.moves.keys().all(|&tenant| self.tries(tenant, since, at).next().is_none())
+    }
+
     /// Whether faults can have ended a term of that ledger at `at`. Those of one keeper that does not serve cannot.
     pub fn may_have_lost_a_term(&self, home: usize, at: Time) -> bool {
         let (members, since) = (self.members(home), at.saturating_sub(self.time_to_break()));

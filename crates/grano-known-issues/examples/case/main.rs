@@ -14,21 +14,16 @@ mod cases {
     pub mod dead_spare_blocks_recovery;
     pub mod empty_objects_fill_memory;
     pub mod expiry_does_not_follow;
-    pub mod first_count_is_vague;
-    pub mod forward_outlasts_lease;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
-    pub mod lost_post_is_not_listed;
     pub mod move_refuses_bystander;
     pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
     pub mod running_methods_fill_budget;
-    pub mod sharers_fault_breaks_others;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
-    pub mod temporary_folder_hides_rollback;
     pub mod two_instances_at_once;
 }
 
@@ -44,12 +39,9 @@ fn main() -> Fallible<()> {
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
         "expiry_does_not_follow" => finish(virtual_time()?, expiry_does_not_follow::run()),
-        "first_count_is_vague" => finish(virtual_time()?, first_count_is_vague::run()),
-        "forward_outlasts_lease" => finish(virtual_time()?, forward_outlasts_lease::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
-        "lost_post_is_not_listed" => finish(virtual_time()?, lost_post_is_not_listed::run()),
         "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())
@@ -57,10 +49,8 @@ fn main() -> Fallible<()> {
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
-        "sharers_fault_breaks_others" => finish(virtual_time()?, sharers_fault_breaks_others::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
-        "temporary_folder_hides_rollback" => finish(real_time()?, temporary_folder_hides_rollback::run()),
         "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),
     }

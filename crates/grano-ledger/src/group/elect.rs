@@ -96,7 +96,11 @@ impl Group {
         let mut state = self.state.lock();
         if state.heard.is_some_and(|(leader, _)| leader == from) {
             state.leader_has_asked = true;
-            self.wake();
+            // Two members can each be the other's last leader, and would then ask each other without a rest.
+            if self.host.now() >= state.next_prompt_check {
+                state.next_prompt_check = self.host.now() + BUSY_TICK;
+                self.wake();
+            }
         }
     }
 

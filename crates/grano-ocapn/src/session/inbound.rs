@@ -125,6 +125,7 @@ impl Session {
         resolver: Option<Position>,
         size: usize,
     ) -> Result<(), Violation> {
+        self.losses.read += u64::from(answer.is_none() && resolver.is_none());
         if to == Target::Export(BOOTSTRAP) {
             let reply = self.expect(answer, resolver, size)?;
             return self.bootstrap(args, reply);
@@ -155,8 +156,10 @@ impl Session {
         let (queued, charge) = match call {
             // The core sheds no message that has nobody to hear of it.
             call if is_one_way => {
-                let send = |call| self.calls.party.send(&target, call, Responder::none());
-                (call.and_then(send), Some(reply.charge))
+                let send = |call| self.calls.party.send(&target, call, self.losses.queued.responder());
+                let queued = call.and_then(send);
+                self.losses.refused += u64::from(queued.is_err());
+                (queued, Some(reply.charge))
             }
             Ok(call) => {
                 reply.asked = Asked::Call(number);

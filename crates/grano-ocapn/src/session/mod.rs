@@ -7,6 +7,7 @@ mod answers;
 mod bootstrap;
 mod connect;
 mod inbound;
+mod losses;
 mod marshal;
 mod outbound;
 mod parting;
@@ -28,6 +29,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures_util::future::OptionFuture;
 use futures_util::{FutureExt, StreamExt};
 use grano_proto::{Exports, Imports};
 use grano_vat::{Error, ErrorKind, Result, WeakCap};
@@ -37,6 +39,7 @@ use tokio::time::sleep;
 use self::answers::Answers;
 use self::bootstrap::UsedCounts;
 pub(crate) use self::connect::Netlayer;
+use self::losses::Losses;
 use self::party::Party;
 use self::piped_sends::PipedSends;
 use self::pressure::Pressure;
@@ -91,6 +94,7 @@ struct Session {
     proxies: HashMap<Position, (WeakCap, Arc<Origin>, Charge)>,
     answers: Answers,
     calls: Calls,
+    losses: Losses,
     refusals: Refusals,
     watches: Watches,
     piped_sends: PipedSends,
@@ -148,6 +152,7 @@ impl Session {
             } else {
                 Arc::default()
             }),
+            losses: Losses::default(),
             refusals: Refusals::default(),
             watches: Watches::default(),
             piped_sends: PipedSends::default(),
@@ -205,12 +210,13 @@ impl Session {
         }
         self.wind_up(queue);
         let piped_sends = reason.is_none().then(|| std::mem::take(&mut self.piped_sends));
-        let has_pings = self.has_pings;
+        let (has_pings, losses) = (self.has_pings, std::mem::take(&mut self.losses));
         if let Some(outgoing) = self.into_writer().stop().await {
             let reason = match piped_sends {
                 Some(sends) => sends.last_word().await,
                 None => reason,
             };
+            let reason = OptionFuture::from(reason.map(|reason| losses.add_to(reason))).await;
             Connection { incoming, outgoing, has_pings }.close(reason).await;
         }
     }

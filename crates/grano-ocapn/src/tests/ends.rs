@@ -403,3 +403,24 @@ async fn a_bare_connection_that_ends_is_no_goodbye() {
     scene.host.reaches(|stats| stats.sessions == 1).await;
     assert_eq!(scene.notes().await, [0]);
 }
+
+#[tokio::test]
+async fn an_abort_says_how_many_one_way_messages_were_read_and_did_not_start() {
+    use grano_vat::untyped::{AsCap, FromCap};
+
+    let host = Host::start().await;
+    let (permits, started) = (Arc::new(Semaphore::new(0)), watch::Sender::default());
+    let log = host.peer.host(Log { permits, started: started.clone(), polls: Arc::new(()) });
+    let gate = grano_vat::Gate::new(grano_vat::GateSpec::default());
+    host.ocapn.publish_as("log", &Ref::<Any>::from_cap(log.as_cap().through(&gate).unwrap()));
+    let mut wire = Site::new("a").await.session(&host).await;
+    let position = wire.fetch("log").await;
+    // The first starts, and the others wait behind it.
+    for number in 0..4u64 {
+        wire.tell(position, vec![Syrup::symbol("note"), Syrup::int(number)]).await;
+    }
+    wire.fetch("echo").await;
+    started.subscribe().wait_for(|it| !it.is_empty()).await.unwrap();
+    gate.close(grano::Error::not_delivered("its ledger has moved"));
+    wire.expect_abort("fetch it again (one-way messages: read=4 not_started=3 unconfirmed=0)").await;
+}

@@ -6,6 +6,7 @@ use grano_wire::GuardId;
 
 use crate::ids::SessionId;
 use crate::link::warrants::Warrants;
+use crate::steps::recalling::Dropped;
 
 /// About what a row takes.
 const ROW_BYTES: usize = 96;
@@ -23,7 +24,7 @@ pub struct Notices {
 pub struct Arrived {
     pub waiting: u32,
     pub starting: u32,
-    pub is_dropped: bool,
+    pub dropped: Option<Dropped>,
     /// More that must be dropped may come.
     pub is_kept: bool,
     /// The Recall that is owed an answer.
@@ -35,7 +36,7 @@ impl Notices {
     pub fn change(&mut self, guard: GuardId, change: impl FnOnce(&mut Arrived)) -> Option<u64> {
         let it = self.theirs.entry(guard).or_default();
         change(it);
-        let none_can_start = it.starting == 0 && (it.is_dropped || it.waiting == 0);
+        let none_can_start = it.starting == 0 && (it.dropped.is_some() || it.waiting == 0);
         let answer = it.owed.take_if(|_| none_can_start);
         if none_can_start && it.waiting == 0 && !it.is_kept {
             self.theirs.remove(&guard);
@@ -43,12 +44,12 @@ impl Notices {
         answer
     }
 
-    pub fn is_dropped(&self, guard: GuardId) -> bool {
-        self.theirs.get(&guard).is_some_and(|it| it.is_dropped)
+    pub fn dropped(&self, guard: GuardId) -> Option<Dropped> {
+        self.theirs.get(&guard)?.dropped
     }
 
     pub fn has_waiting(&self, guard: GuardId) -> bool {
-        self.theirs.get(&guard).is_some_and(|it| it.waiting > 0 && !it.is_dropped)
+        self.theirs.get(&guard).is_some_and(|it| it.waiting > 0 && it.dropped.is_none())
     }
 
     pub fn bytes(&self) -> usize {

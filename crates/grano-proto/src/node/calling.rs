@@ -8,6 +8,7 @@ use crate::errors::link_ended;
 use crate::host::{Host, Message};
 use crate::ids::{Import, Lane, LinkId, PeerId, SessionId};
 use crate::node::endpoint::Endpoint;
+use crate::steps::recalling::Dropped;
 
 impl<H: Host> Endpoint<H> {
     /// A handle to the root object of peer `host` on `node`, which is dialled if need be.
@@ -17,7 +18,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Asks to be told once none of a guard's messages can start. Returns whether all have been written. Unless it
     /// `drops` them, it asks nothing until then.
-    pub fn recall(&mut self, session: SessionId, guard: GuardId, drops: bool) -> bool {
+    pub fn recall(&mut self, session: SessionId, guard: GuardId, drops: Option<Dropped>) -> bool {
         self.on(session.link, |link| link.recall(session, guard, drops)).unwrap_or(true)
     }
 

@@ -11,7 +11,6 @@ use crate::receipt::Receipt;
 use crate::rules::{Rule, mark};
 use crate::session::answers::{Answer, Progress};
 use crate::session::questions::Question;
-use crate::steps::recalling::recalled;
 
 pub fn caller_cut_off() -> Error {
     Error::not_delivered("the caller's session has broken")
@@ -150,7 +149,7 @@ impl<H: Host> Link<H> {
             return Rule::PurgeQueues.holds().then_some(None);
         }
         match self.answers.get(receipt.number) {
-            _ if self.is_recalled(receipt) => Some(Some(recalled())),
+            _ if let Some(why) = self.recall_of(receipt) => Some(Some(why.error())),
             _ if !receipt.is_call || !Rule::CheckCancelled.holds() => None,
             None => Some(None),
             Some(_) => receipt.is_late(now).then(|| Some(too_late())),

@@ -16,15 +16,39 @@ pub fn recalled() -> Error {
     )
 }
 
+/// Why a Recall drops a guard's messages.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Dropped {
+    /// Its share has been taken back.
+    Revoked,
+    /// The sender has lost a gate that another node has made.
+    Broken,
+}
+
+impl Dropped {
+    pub(crate) fn of(drops: bool, has_broken: bool) -> Option<Dropped> {
+        drops.then_some(if has_broken { Dropped::Broken } else { Dropped::Revoked })
+    }
+
+    #[cold]
+    pub(crate) fn error(self) -> Error {
+        match self {
+            Dropped::Revoked => recalled(),
+            Dropped::Broken => Error::not_delivered("the share that this reference came through has broken"),
+        }
+    }
+}
+
 /// The sender.
 impl<H: Host> Link<H> {
     /// Returns whether the Recall is behind all that the session has accepted.
-    pub(crate) fn recall(&mut self, session: SessionId, guard: GuardId, drops: bool) -> bool {
+    pub(crate) fn recall(&mut self, session: SessionId, guard: GuardId, why: Option<Dropped>) -> bool {
+        let (drops, has_broken) = (why.is_some(), why == Some(Dropped::Broken));
         let is_last = self.sessions.live(session).is_none_or(|s| !self.sessions[s].has_unwritten());
         if self.is_open() && (drops || is_last && self.sessions.live(session).is_some()) {
             let number = self.take_number();
             self.notices.asked.insert(guard, (number, session));
-            self.tell(&Frame::Recall { guard, number, drops, is_last });
+            self.tell(&Frame::Recall { guard, number, drops, is_last, has_broken });
         }
         is_last
     }
@@ -47,9 +71,10 @@ impl<H: Host> Link<H> {
 
 /// The host.
 impl<H: Host> Link<H> {
-    pub(crate) fn on_recall(&mut self, guard: GuardId, number: u64, drops: bool, is_last: bool) {
+    pub(crate) fn on_recall(&mut self, guard: GuardId, number: u64, why: Option<Dropped>, is_last: bool) {
+        let drops = why.is_some();
         self.count_notice(Some(guard), |it| {
-            it.is_dropped |= drops;
+            it.dropped = it.dropped.or(why);
             (it.is_kept, it.owed) = (drops && !is_last, Some(number));
         });
         if drops {
@@ -69,7 +94,7 @@ impl<H: Host> Link<H> {
     }
 
     #[inline]
-    pub(crate) fn is_recalled(&self, receipt: &Receipt) -> bool {
-        receipt.guard().is_some_and(|guard| self.notices.is_dropped(guard))
+    pub(crate) fn recall_of(&self, receipt: &Receipt) -> Option<Dropped> {
+        self.notices.dropped(receipt.guard()?)
     }
 }

@@ -20,6 +20,7 @@ use crate::link::state::{Arrears, Link};
 use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
 use crate::steps::look_ahead::LOOK_AHEAD;
+use crate::steps::recalling::Dropped;
 
 /// How many bytes of the batches that were waiting for a lost one are taken in at once.
 const CATCH_UP_BYTES: usize = 256 << 10;
@@ -368,8 +369,8 @@ impl<H: Host> Link<H> {
             Frame::Behind { session, object, is_fed } => self.on_behind(parties(session)?, object, is_fed),
             Frame::Chunk { upload, first, bytes } => self.on_chunk(upload, first, bytes)?,
             Frame::Watch { export } => self.on_watch(export),
-            Frame::Gone { session, export, object, fault } => {
-                self.on_gone(parties(session)?, (export, object), &fault.into())
+            Frame::Gone { session, export, object, fault, is_exact } => {
+                self.on_gone(parties(session)?, (export, object), fault.into(), is_exact)
             }
             Frame::Name { name, key, vouch } => {
                 let party = self.names.learn(name, key)?;
@@ -415,7 +416,9 @@ impl<H: Host> Link<H> {
             Frame::ShutGate { hold, number, is_shut } => self.on_shut_gate(hold, is_shut.then_some(number)),
             Frame::GateSent { hold, number, is_done } => self.on_gate_sent(hold, number, is_done),
             Frame::Idle { through } => self.on_idle(through),
-            Frame::Recall { guard, number, drops, is_last } => self.on_recall(guard, number, drops, is_last),
+            Frame::Recall { guard, number, drops, is_last, has_broken } => {
+                self.on_recall(guard, number, Dropped::of(drops, has_broken), is_last)
+            }
             Frame::Warrant { guard, until } => self.on_warrant(guard, until),
             Frame::Recalled { guard, number } => self.on_recalled(guard, number),
             Frame::Heard { question } => self.on_heard(question),

@@ -106,7 +106,8 @@ impl<H: Host> Link<H> {
         let Some((lane, target)) = self.exported_object(export) else { return };
         let (session, object, why) = (&self.sessions[lane.session], lane.object, absent());
         if session.is_live() && H::has_left(&target, &session.shared) {
-            let gone = |session| Frame::Gone { session, export, object, fault: (&why).into() };
+            let gone =
+                |session| Frame::Gone { session, export, object, fault: (&why).into(), is_exact: false };
             self.write_about(session.parties, Some(Urgency::Normal), gone);
         }
     }

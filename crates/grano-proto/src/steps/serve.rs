@@ -31,7 +31,7 @@ use crate::session::answers::{Answer, Progress};
 use crate::session::running::Activity;
 use crate::steps::cancelling::caller_cut_off;
 use crate::steps::crossing::MAX_REDEMPTION_BYTES;
-use crate::steps::recalling::recalled;
+use crate::steps::recalling::Dropped;
 use crate::steps::references::{Behind, may_lead_elsewhere};
 
 /// On a congested link a longer reply waits like a large one, so that it is charged to its peer.
@@ -308,9 +308,9 @@ impl<H: Host> Link<H> {
             mark("a queued message of a broken session was dropped");
             return if Rule::PurgeQueues.holds() { Verdict::Drop } else { Verdict::Run };
         }
-        if self.is_recalled(receipt) {
+        if let Some(why) = self.recall_of(receipt) {
             if receipt.is_call {
-                self.reply(receipt.number, Err(recalled()));
+                self.reply(receipt.number, Err(why.error()));
             }
             return Verdict::Drop;
         }
@@ -452,7 +452,7 @@ impl<H: Host> Link<H> {
     /// With no `error`, a caller has been told already, or has gone.
     pub(crate) fn refuse(&mut self, receipt: &Receipt, error: Option<Error>) {
         if !receipt.is_call {
-            let dropped = || if self.is_recalled(receipt) { recalled() } else { caller_cut_off() };
+            let dropped = || self.recall_of(receipt).map_or_else(caller_cut_off, Dropped::error);
             self.say_lost(receipt.session, receipt.number, &error.unwrap_or_else(dropped));
             return self.consume(receipt);
         }

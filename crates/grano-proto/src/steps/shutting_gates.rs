@@ -132,7 +132,8 @@ impl<H: Host> Link<H> {
         }
         // A sender that was opened any sooner would accept a message for a dead reference.
         if let Some(why) = std::task::ready!(H::gate_failure(&target, now)) {
-            let gone = |session| Frame::Gone { session, export, object, fault: (&why).into() };
+            let gone =
+                |session| Frame::Gone { session, export, object, fault: (&why).into(), is_exact: false };
             self.write_about(self.sessions[s].parties, Some(Urgency::Normal), gone);
             return Poll::Ready(());
         } else if !H::is_behind_shut_gate(&target) {

@@ -83,8 +83,10 @@ impl<H: Host> Link<H> {
         &mut self,
         parties: Parties,
         (export, object): (ExportId, ObjectId),
-        error: &Error,
+        error: Error,
+        is_exact: bool,
     ) {
+        let error = &if self.may_believe(is_exact) { error.after_all_starts() } else { error };
         if let Some(s) = self.named_session(parties).filter(|_| export != ExportId::ROOT) {
             self.note_import_failure(Import { session: self.sessions.id(s), export, object }, error.clone());
         }
@@ -172,8 +174,12 @@ impl<H: Host> Link<H> {
             else {
                 continue;
             };
-            let gone = |session| Frame::Gone { session, export, object, fault: error.into() };
-            self.write_about(self.sessions[s].parties, Some(Urgency::Normal), gone);
+            // A break has waited for the turns that were starting, and a revocation has not.
+            let is_exact = error.is_broken() && self.close_words(Some(s));
+            let follows_words = is_exact && self.words.last_batch > self.log.acknowledged;
+            let session = self.pair_of(self.sessions[s].parties);
+            let gone = Frame::Gone { session, export, object, fault: error.into(), is_exact };
+            self.write(&gone, follows_words, Some(Urgency::Normal));
         }
         Ok(())
     }

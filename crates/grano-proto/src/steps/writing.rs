@@ -84,10 +84,16 @@ impl<H: Host> Link<H> {
         urgency: Option<Urgency>,
         frame: impl FnOnce(Pair) -> Frame<'a>,
     ) -> After {
+        let pair = self.pair_of(parties);
+        self.write(&frame(pair), false, urgency)
+    }
+
+    /// Their names, for the next frame that is written.
+    pub(crate) fn pair_of(&mut self, parties: Parties) -> Pair {
         self.names.hold(parties);
         let pair = self.names.pair(parties, &mut self.log, None);
         self.names.let_go(parties, self.last_tick);
-        self.write(&frame(pair), false, urgency)
+        pair
     }
 
     #[inline(always)]

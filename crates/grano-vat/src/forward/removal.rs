@@ -1,9 +1,11 @@
 //! A neighbour's forwards that have left for another node when their facet's peer is removed or moves.
 //!
 //! She has no session, and so no mandate, and would see her reference break at once. So they go as notices under a gate
-//! of that peer's (`membrane::recall`), and its removal revokes that gate first. A move revokes only that of the
-//! calls, since its drain has waited for the one-way messages.
+//! of that peer's (`membrane::recall`), and its removal revokes that gate first. A planned move revokes only that
+//! of the calls, since its drain has waited for the one-way messages.
 
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use grano_proto::{Stake, peer_removed};
@@ -25,6 +27,10 @@ struct Guards {
     sends: Guard,
     /// A move that is called off replaces it.
     calls: Mutex<Guard>,
+    /// The peer has been cut off, and some can still start.
+    hide_removal: AtomicBool,
+    /// How many put off the break of their caller's gates. See `late_break`.
+    late_breaks: AtomicUsize,
 }
 
 struct Guard(Arc<Gate>, Gates);
@@ -40,6 +46,14 @@ impl Default for Guard {
 impl FarForwards {
     fn guards(&self) -> &Guards {
         self.0.get_or_init(Box::default)
+    }
+
+    pub(super) fn late_breaks(&self) -> &AtomicUsize {
+        &self.guards().late_breaks
+    }
+
+    pub(super) fn has_late_breaks(&self) -> bool {
+        self.0.get().is_some_and(|it| it.late_breaks.load(SeqCst) > 0)
     }
 
     fn gate_of_calls(&self) -> Arc<Gate> {
@@ -80,16 +94,27 @@ impl Peer {
     }
 
     /// For one whose turns have stopped. If any of those forwards can still start, this retires it once none can.
-    pub(crate) fn retires_behind_forwards(self: &Arc<Self>) -> bool {
-        let mut gates = vec![self.far_forwards.guards().sends.0.clone(), self.far_forwards.gate_of_calls()];
-        gates.retain(|gate| self.recall_forwards(gate));
-        // Its ledger's next leader counts on the end of one that has outstayed its lease.
-        if gates.is_empty() || self.has_outstayed(self.vat.now()) {
+    pub(crate) fn retires_behind_forwards(self: &Arc<Self>, has_moved: bool) -> bool {
+        let (vat, calls) = (&self.vat, self.far_forwards.gate_of_calls());
+        // A planned move has waited for them already.
+        if has_moved && calls.has_failed(vat.now()) {
             return false;
         }
-        let vat = &self.vat;
+        let mut gates = vec![self.far_forwards.guards().sends.0.clone(), calls];
+        gates.retain(|gate| self.recall_forwards(gate));
+        if gates.is_empty() {
+            return false;
+        }
+        // Its ledger's next leader counts on its end, and only its neighbours may hear of that later.
+        if has_moved || self.has_outstayed(vat.now()) {
+            self.far_forwards.guards().hide_removal.store(true, SeqCst);
+            vat.cut_off(vat.lock_all(), std::slice::from_ref(self));
+        }
         let leaving = scopeguard::guard(self.clone(), |peer| {
-            flat::run(move || peer.vat.retire(std::slice::from_ref(&peer)));
+            flat::run(move || {
+                peer.far_forwards.guards().hide_removal.store(false, SeqCst);
+                peer.vat.retire(std::slice::from_ref(&peer));
+            });
         });
         let wait = async move {
             let _leaving = leaving;
@@ -99,5 +124,11 @@ impl Peer {
         };
         vat.spawn(vat.workers.current().tasks.list(wait)).detach();
         true
+    }
+
+    /// Whether references to its objects have broken with its removal.
+    #[inline]
+    pub(crate) fn is_seen_removed(&self) -> bool {
+        self.is_removed() && !self.far_forwards.0.get().is_some_and(|it| it.hide_removal.load(SeqCst))
     }
 }

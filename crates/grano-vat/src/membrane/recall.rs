@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use event_listener::Event;
 use grano_proto::rules::mark;
-use grano_proto::{SessionId, TICK, recalled};
+use grano_proto::{Dropped, SessionId, TICK, recalled};
 use grano_wire::{Error, ErrorKind, GuardId, Result, Time};
 
 use crate::cap::Session;
@@ -196,17 +196,23 @@ impl Keeper {
             return;
         }
         self.drop_rest(recalled());
-        // By then a silent host's lease has run out. A method that blocks has begun.
-        either(self.settle(true), vat.timers.until(limit)).await;
+        self.take_back(Dropped::Revoked, limit).await;
+    }
+
+    /// Has their host drop those that have left. By `limit` a silent one's lease has run out, and a method that blocks
+    /// has begun.
+    async fn take_back(self, why: Dropped, limit: Time) {
+        let (vat, lease) = (self.vat.clone(), self.vat.config.lease);
+        either(self.settle(Some(why)), vat.timers.until(limit)).await;
         let Some(((session, _), guard)) = self.to.clone().zip(Some(self.flow.id)) else { return };
         drop(self);
         // The host goes on dropping them until it hears that all have been written.
-        while !vat.lock().recall(session, guard, true) {
+        while !vat.lock().recall(session, guard, Some(why)) {
             vat.timers.until(vat.now() + lease / 2).await;
         }
     }
 
-    /// Lets notices start until `limit`. Nobody has been revoked, so a listener who then loses any is told of a break.
+    /// Lets notices start until `limit`. Nobody has been revoked, so a listener who then loses any must see a break.
     async fn cut_off(self, why: Error, limit: Time) {
         let vat = &self.vat;
         drop(vat.flows.lock());
@@ -215,10 +221,15 @@ impl Keeper {
         }
         mark("notices were cut off with their guard");
         self.drop_rest(why.clone());
-        if let Some((session, _)) = self.to {
-            vat.lock().break_session(session, why.message());
+        let Some((session, _)) = self.to else { return self.settle(Some(Dropped::Broken)).await };
+        let now = vat.now();
+        // Her reference through another node's gate has broken with that. One through this node's may have followed a move.
+        if self.guard.tenures().all(|it| !it.may_be_replaced(now)) && self.guard.has_held() {
+            let limit = now + vat.config.lease.mul_f64(1.01);
+            return self.take_back(Dropped::Broken, limit).await;
         }
-        self.settle(self.to.is_none()).await;
+        vat.lock().break_session(session, why.message());
+        self.settle(None).await;
     }
 
     fn drop_rest(&self, why: Error) {
@@ -249,7 +260,7 @@ impl Keeper {
             let rest = if self.to.is_some() { GRACE.min(self.vat.config.lease / 2) } else { TICK };
             self.vat.timers.until(self.vat.now() + rest).await;
             if !self.flow.is_used.swap(false, SeqCst) || self.guard.awaits_lease(self.vat.now()) {
-                self.settle(false).await;
+                self.settle(None).await;
                 let mut flows = self.vat.flows.lock();
                 if !self.flow.is_used.load(SeqCst) {
                     flows.all.remove(&self.key());
@@ -268,7 +279,7 @@ impl Keeper {
 
     async fn settles_before(&self, limit: impl Future<Output = ()>) -> bool {
         let done = async {
-            self.settle(false).await;
+            self.settle(None).await;
             true
         };
         let late = async {
@@ -279,12 +290,12 @@ impl Keeper {
     }
 
     /// Completes once none of those so far can start.
-    async fn settle(&self, drops: bool) {
+    async fn settle(&self, drops: Option<Dropped>) {
         let (vat, Flow { id, here, starting, .. }) = (&self.vat, &*self.flow);
-        let count = if drops && self.to.is_none() { starting } else { here };
+        let count = if drops.is_some() && self.to.is_none() { starting } else { here };
         until(&vat.ticked, || count.load(SeqCst) == 0).await;
         let Some((session, shared)) = &self.to else { return };
-        while !(vat.lock().recall(*session, *id, drops) || drops) {
+        while !(vat.lock().recall(*session, *id, drops) || drops.is_some()) {
             vat.ticked.listen().await;
         }
         loop {
@@ -311,10 +322,13 @@ impl Drop for Keeper {
         drop(flows);
         let Some(session) = self.to.as_ref().and_then(|(_, session)| session.upgrade()) else { return };
         let mut guards = session.guards.lock();
-        match self.flow.dropped.get().is_some() {
+        match self.flow.dropped.get().map(Error::kind) {
             // Some that were piped may yet come back.
-            true => guards.get_mut(&self.flow.id).into_iter().for_each(|it| it.0 = REVOKED.clone()),
-            false => drop(guards.remove(&self.flow.id)),
+            Some(ErrorKind::Revoked) => {
+                guards.get_mut(&self.flow.id).into_iter().for_each(|it| it.0 = REVOKED.clone())
+            }
+            Some(_) => {}
+            None => drop(guards.remove(&self.flow.id)),
         }
     }
 }

@@ -60,7 +60,7 @@ impl Turn {
         if has_broken {
             Poll::Ready(Err(caller_cut_off()))
         } else if let Some(error) = gates.failure(now).filter(|_| Rule::GateAtDelivery.holds()) {
-            Poll::Ready(Err(error))
+            Poll::Ready(Err(self.target.refusal_for(error)))
         } else if has_outstayed && host.kept_for.get().is_some_and(|tenure| tenure.is_ended()) {
             Poll::Ready(Err(peer_removed()))
         } else if has_outstayed || gates.awaits_lease(lately) {

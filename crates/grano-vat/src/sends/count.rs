@@ -177,7 +177,8 @@ impl Sends {
             return error.with_lost(Lost::default());
         }
         let (mut rare, pending) = self.gather();
-        let all = Lost { unconfirmed: rare.lost.unconfirmed + pending, ..rare.lost };
+        let mut all = rare.lost;
+        *if error.follows_all_starts() { &mut all.not_started } else { &mut all.unconfirmed } += pending;
         // On a reference that works, those that are pending must not hide later losses.
         let told = if has_broken { all } else { rare.lost };
         if told.total() >= rare.told.total() {

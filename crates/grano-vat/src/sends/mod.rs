@@ -4,12 +4,14 @@
 //! dropped counts as unconfirmed. So no path can lose a message unseen, and "did not start" is always somebody's word.
 
 mod count;
+mod party;
 mod reference;
 mod report;
 mod turn;
 
 pub use self::count::Counted;
 pub(crate) use self::count::{Sends, SharedSends};
+pub use self::party::PartySends;
 pub use self::report::LaterLosses;
 pub(crate) use self::report::Reports;
 pub use self::turn::refuse_start;

@@ -664,7 +664,9 @@ impl Play<'_> {
                 count,
                 age: Duration::ZERO,
             },
-            Step::Recall(drops, is_last) => Frame::Recall { guard: GuardId(1), number: 0, drops, is_last },
+            Step::Recall(drops, is_last) => {
+                Frame::Recall { guard: GuardId(1), number: 0, drops, is_last, has_broken: false }
+            }
             Step::Warrant(seconds) => Frame::Warrant {
                 guard: GuardId(2),
                 until: node.vat.now() + Duration::from_secs(seconds.into()),
@@ -701,6 +703,7 @@ impl Play<'_> {
             }
             Step::Watch(recent) => Frame::Watch { export: side.export(recent).export },
             Step::Gone(session, own) => Frame::Gone {
+                is_exact: true,
                 session: session.pair(),
                 export: own.export(),
                 object: own.object(),

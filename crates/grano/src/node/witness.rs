@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
+use std::{env, fs, io};
 
 use grano_vat::{Error, ErrorKind, Result};
 use rustix::fs::{Access, Mode};
@@ -14,12 +14,10 @@ impl Settings {
     pub(super) fn with_a_witness(mut self) -> Result<Self> {
         let Some(folder) = self.data_dir().filter(|_| self.witness.is_none()) else { return Ok(self) };
         let folder = real_path(folder)?;
-        let witness = beside(&folder);
-        // Keepers show a rollback too, and a temporary folder is not meant to last.
-        if witness.is_none()
-            && self.keepers.is_empty()
-            && folder.parent() != Some(&real_path(&env::temp_dir())?)
-        {
+        let is_temporary = folder.parent() == Some(&real_path(&env::temp_dir())?);
+        let witness = beside(&folder).or_else(|| is_temporary.then(|| of_temporary(&folder))?);
+        // Keepers show a rollback too.
+        if witness.is_none() && self.keepers.is_empty() {
             let why = format!(
                 "the node has no place of its own beside {folder:?} for the file by which it notices a rollback of that \
                  folder: give it `.witness(path)`, with a path outside the folder that lasts as long"
@@ -47,4 +45,24 @@ fn beside(folder: &Path) -> Option<PathBuf> {
     }
     name.push(".witness");
     Some(parent.join(name))
+}
+
+/// For a folder in the system's temporary one. Such folders come and go, so this removes the witnesses of those that
+/// hold nothing any more. One that comes back has its note, and is refused.
+fn of_temporary(folder: &Path) -> Option<PathBuf> {
+    let shared = folder.parent()?;
+    let own = grano_ledger::own_folder_in(shared).ok()?;
+    for witness in fs::read_dir(&own).ok()?.flatten().map(|entry| entry.path()) {
+        let Some(name) = witness.file_stem().filter(|_| witness.extension() == Some("witness".as_ref()))
+        else {
+            continue;
+        };
+        let is_gone = fs::read_dir(shared.join(name))
+            .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |mut files| files.next().is_none());
+        if is_gone {
+            // Another node may be doing the same.
+            _ = fs::remove_file(witness);
+        }
+    }
+    Some(own.join(folder.file_name()?).with_added_extension("witness"))
 }

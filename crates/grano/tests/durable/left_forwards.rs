@@ -215,14 +215,19 @@ async fn no_forward_starts_once_its_caller_has_heard_of_her_removal_or_the_facet
     Ok(())
 }
 
-/// Alice's reference through a facet of Bob's, and then through those of more neighbours, to `doc` on `far`.
-async fn through_neighbours(doc: &Doc, far: &Node, more: usize, node: &Node, bob: &Peer) -> Result<Ref<Doc>> {
+/// A facet of Bob's that leads through those of more neighbours to `doc` on `far`.
+async fn facet_of(bob: &Peer, doc: &Doc, far: &Node, more: usize, node: &Node) -> Result<Ref<Facet>> {
     let mut host = far.transient_peer();
     let mut front = host.host(doc.clone());
-    for next in (0..more).map(|_| node.transient_peer()).chain([bob.clone()]) {
+    for next in (0..more).map(|_| node.transient_peer()) {
         (front, host) = (next.host(Facet(give(&host, &front, &next).await?)).cast(), next);
     }
-    give(bob, &front, &node.transient_peer()).await
+    Ok(bob.host(Facet(give(&host, &front, bob).await?)))
+}
+
+/// A neighbour's reference to that.
+async fn through_neighbours(doc: &Doc, far: &Node, more: usize, node: &Node, bob: &Peer) -> Result<Ref<Doc>> {
+    Ok(give(bob, &facet_of(bob, doc, far, more, node).await?, &node.transient_peer()).await?.cast())
 }
 
 #[tokio::test(start_paused = true)]
@@ -282,9 +287,18 @@ async fn a_facet_forwards_calls_again_when_its_move_is_called_off_after_the_cut(
     Ok(())
 }
 
-#[tokio::test(start_paused = true)]
-async fn no_forwarded_call_starts_once_a_hand_back_has_broken_a_neighbour_s_reference() -> Result<()> {
-    let (network, doc, served) = (Network::new(), Doc::default(), Arc::new(Mutex::new(None)));
+/// A keeper that serves Bob, whose home is cut off, and a node outside their group.
+struct Takeover {
+    network: Network,
+    nodes: Vec<Node>,
+    keeper: usize,
+    bob: Peer,
+    far: Node,
+    _folder: tempfile::TempDir,
+}
+
+async fn take_over() -> Result<Takeover> {
+    let (network, served) = (Network::new(), Arc::new(Mutex::new(None)));
     let keys = [(); 3].map(|()| network.key());
     let contact = |at: usize| grano::Contact { key: keys[at].public(), hints: vec!["test.invalid:1".into()] };
     let (folder, mut nodes) = (tempfile::tempdir().unwrap(), Vec::new());
@@ -307,6 +321,12 @@ async fn no_forwarded_call_starts_once_a_hand_back_has_broken_a_neighbour_s_refe
     let far = network.node(Node::builder()).await?;
     far.transient_peer().open::<Doc>(grant.ticket()).await?;
     let (keeper, bob) = served.lock().unwrap().take().expect("a keeper serves him");
+    Ok(Takeover { network, nodes, keeper, bob, far, _folder: folder })
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forwarded_call_starts_once_a_hand_back_has_broken_a_neighbour_s_reference() -> Result<()> {
+    let (Takeover { network, nodes, keeper, bob, far, _folder }, doc) = (take_over().await?, Doc::default());
     let hers = through_neighbours(&doc, &far, 1, &nodes[keeper], &bob).await?;
     let _calls = [hers.append(0u32, 100u32), hers.append(1u32, 0u32)];
     sleep(SECOND).await;
@@ -314,5 +334,90 @@ async fn no_forwarded_call_starts_once_a_hand_back_has_broken_a_neighbour_s_refe
     timeout(90 * SECOND, hers.broken()).await.expect("the ledger is handed back");
     sleep(120 * SECOND).await;
     assert_eq!(doc.lines(), [0]);
+    Ok(())
+}
+
+async fn lose_a_keeper_s_lease(is_from_ticket: bool) -> Result<()> {
+    let flags = |bits: usize| [1, 2, 4, 8].map(|bit| bits & bit > 0);
+    for case @ [has_two_facets, is_call, is_far_cut, keeps_calling] in (0..16).map(flags) {
+        let (Takeover { network, nodes, keeper, bob, far, _folder }, doc) =
+            (take_over().await?, Doc::default());
+        let facet = facet_of(&bob, &doc, &far, has_two_facets.into(), &nodes[keeper]).await?;
+        let alice = nodes[keeper].transient_peer();
+        let hers = match is_from_ticket {
+            true => alice.open(bob.mint_for(&facet, "facet").outright().await?.ticket()).await?,
+            false => give(&bob, &facet, &alice).await?,
+        };
+        let hers = hers.cast::<Doc>();
+        // One each second, so that some would start just after any break.
+        let mut calls = Vec::new();
+        for line in 1..100u32 {
+            if is_call { calls.push(hers.append(line, 1u32)) } else { hers.oneway().append(line, 1u32)? }
+        }
+        sleep(SECOND).await;
+        network.cut(&nodes[1], &nodes[2]);
+        let cut = async {
+            sleep(5 * SECOND).await;
+            if is_far_cut {
+                network.cut(&nodes[keeper], &far);
+            }
+            std::future::pending().await
+        };
+        let told = async {
+            if keeps_calling {
+                return lines_at_break(&doc, &hers).await;
+            }
+            hers.broken().await;
+            doc.lines()
+        };
+        let by_then = tokio::select! { lines = told => lines, never = cut => never };
+        sleep(120 * SECOND).await;
+        assert!(by_then.len() < 99);
+        assert_eq!(doc.lines(), by_then, "{case:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_forward_starts_once_a_keeper_s_lost_lease_has_broken_a_neighbour_s_reference() -> Result<()> {
+    lose_a_keeper_s_lease(false).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_on_a_reference_from_a_ticket() -> Result<()> {
+    lose_a_keeper_s_lease(true).await
+}
+
+#[derive(Trace)]
+struct Shelf(Ref<Facet>);
+
+#[grano::object]
+impl Shelf {
+    pub fn facet(&self) -> Ref<Facet> {
+        self.0.clone()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_through_the_share_of_a_node_that_only_the_facet_s_has_lost() -> Result<()> {
+    for case @ (more, keeps_calling) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (network, doc) = (Network::new(), Doc::default());
+        let (node, far) = (network.node(Node::builder()).await?, network.node(Node::builder()).await?);
+        let (alice, bob, carol) = (node.transient_peer(), node.transient_peer(), network.peer().await);
+        let facet = give(&bob, &facet_of(&bob, &doc, &far, more, &node).await?, &carol).await?;
+        let (shelf, _revoker) = carol.host(Shelf(facet)).revocable()?;
+        let hers = give(&carol, &shelf, &alice).await?.facet().await?.cast::<Doc>();
+        let _calls = Vec::from_iter((1..30u32).map(|line| hers.append(line, 1u32)));
+        sleep(SECOND).await;
+        network.cut(&node, &carol);
+        let by_then = if keeps_calling {
+            lines_at_break(&doc, &hers).await
+        } else {
+            hers.broken().await;
+            doc.lines()
+        };
+        sleep(120 * SECOND).await;
+        assert_eq!(doc.lines(), by_then, "{case:?}");
+    }
     Ok(())
 }

@@ -161,3 +161,27 @@ async fn a_ticket_opens_throughout_a_move_that_waits_for_its_openers_forwards() 
     });
     moved.map(drop)
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_first_count_after_a_stop_is_exact_for_a_reference_from_a_ticket() -> Result<()> {
+    for asks_by_sending in [false, true] {
+        let (network, folder, doc) =
+            (grano::testing::Network::new(), tempfile::tempdir().unwrap(), Doc::default());
+        let builder = Node::builder().data_dir(folder.path().join("data")).grace(1000 * MILLISECOND);
+        let node = network.node(builder).await?;
+        let (carol, alice) = (node.peer("carol").await?, network.peer().await);
+        let own = carol.host(doc.clone());
+        let hers = alice.open::<Doc>(carol.mint_for(&own, "doc").outright().await?.ticket()).await?;
+        (0..6).try_for_each(|_| hers.oneway().append(100_000u32, None::<Bytes>))?;
+        sleep(1000 * MILLISECOND).await;
+        let first = async {
+            let why = hers.broken().await;
+            if asks_by_sending { hers.oneway().append(0u32, None::<Bytes>).unwrap_err() } else { why }
+        };
+        let (_, first) = tokio::join!(node.shutdown(), first);
+        assert_eq!((doc.started(), first.lost()), (1, Lost { not_started: 5, unconfirmed: 0 }));
+        sleep(30_000 * MILLISECOND).await;
+        assert_eq!(hers.broken().await.lost(), first.lost());
+    }
+    Ok(())
+}

@@ -172,6 +172,36 @@ async fn a_node_with_no_place_for_its_witness_must_be_given_one() -> Result<()> 
 }
 
 #[tokio::test]
+async fn a_folder_in_the_temporary_one_notices_a_rollback_and_starts_afresh_once_it_is_emptied() -> Result<()>
+{
+    let (site, data) = (Site::new(), tempfile::tempdir().unwrap());
+    let start = || site.start(|it| it.data_dir(data.path()));
+    let run = |script: &str| shell(&site, &format!("data={:?}; {script}", data.path()));
+    let node = start().await?;
+    let grant = node.peer("carol").await?.mint::<Note>("plan").outright().await?;
+    node.shutdown().await;
+    // A snapshot keeps each file as well as its content.
+    run(r#"cp -a "$data" content && cp -al "$data" files"#);
+    let node = start().await?;
+    node.peer("carol").await?.revoke(grant.id()).await?;
+    node.shutdown().await;
+    run(r#"find "$data" -type f -delete && cp -al files/. "$data" && cp -r content/. "$data""#);
+    // A reboot loses the count in memory.
+    run(r#"for it in /dev/shm/grano-$(id -u)/*; do [ ! "$it/folder" -ef "$data" ] || rm -r "$it"; done"#);
+
+    let node = start().await?;
+    assert!(
+        node.transient_peer().open::<Note>(grant.ticket()).await.is_err(),
+        "the revoked ticket works again"
+    );
+    node.shutdown().await;
+    run(r#"find "$data" -mindepth 1 -delete"#);
+    let node = start().await?;
+    let grant = node.peer("carol").await?.mint::<Note>("plan").outright().await?;
+    node.transient_peer().open::<Note>(grant.ticket()).read().await
+}
+
+#[tokio::test]
 async fn a_folder_that_had_a_named_witness_takes_the_default_and_keeps_its_grants() -> Result<()> {
     let site = Site::new();
     let node = site.start(|it| it.witness(site.path("named"))).await?;

@@ -296,3 +296,38 @@ async fn no_third_nodes_notice_starts_after_the_revocation_under_random_faults()
     assert!(delivered > 0);
     Ok(())
 }
+
+#[derive(Trace)]
+struct Shelf(Ref<Feed>);
+
+#[grano::object]
+impl Shelf {
+    pub fn feed(&self) -> Ref<Feed> {
+        self.0.clone()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sharers_fault_drops_her_share_s_notices_and_breaks_no_other_reference() -> Result<()> {
+    for seconds in [13u32, 20, 40] {
+        let (network, heard) = (Network::new(), Arc::new(AtomicUsize::new(0)));
+        let (alice, carol, dave) = (network.peer().await, network.peer().await, network.peer().await);
+        let (listener, own) = (alice.host(Listener(heard.clone())), dave.host(Feed::default()));
+        let (hers, his) = (give(&dave, &own, &alice).await?, give(&alice, &listener, &dave).await?);
+        let (shelf, _revoker) = carol.host(Shelf(give(&dave, &own, &carol).await?)).revocable()?;
+        let feed = give(&carol, &shelf, &alice).await?.feed().await?;
+        feed.subscribe(&listener).await?;
+        listener.oneway().stay_busy(seconds)?;
+        feed.publish(3usize).await?;
+        let is_revoked = own.is_revoked();
+        network.isolate(&carol);
+        assert!(feed.broken().await.is_broken(), "she can tell that she may have missed some");
+        assert!(!is_revoked.await?);
+        sleep(60 * SECOND).await;
+        assert_eq!(heard.load(SeqCst), 0);
+        hers.publish(0usize).await?;
+        his.hear(Bytes::new()).await?;
+        assert_eq!(heard.load(SeqCst), 1);
+    }
+    Ok(())
+}

@@ -2,8 +2,8 @@
 
 use grano::ErrorKind;
 
-use super::{CLIENT, FIRST, HOST, Rule, Story, Telling, Time, live};
-use crate::record::{Event, Fault, Process};
+use super::{CLIENT, FIRST, HOST, OTHER, Rule, Story, Telling, Time, live};
+use crate::record::{Event, Fault, Origin, Process};
 
 /// With the client's node, it keeps the host's ledger.
 const KEEPER: Process = Process { node: 2, life: 0 };
@@ -58,4 +58,15 @@ fn one_keepers_fault_ends_no_grants_gate_unless_it_serves() {
     let with_the_other: Telling =
         |s| s.granted().suffer(KEEPER, Fault::Kill, 12).wait(10).suffer(CLIENT, Fault::Pause, 1).snap();
     live(Rule::NeedlessFailure, with_the_other, alone);
+}
+
+#[test]
+fn a_reference_that_has_yet_to_work_breaks_only_after_some_node_s_fault() {
+    fn break_new(story: &mut Story) -> &mut Story {
+        let failure = super::failure(ErrorKind::NotDelivered);
+        story.hold(OTHER, Origin::Made).add(Event::Broke { handle: OTHER, failure })
+    }
+    let honest: Telling = |s| break_new(s.add(Event::Storm).suffer(KEEPER, Fault::Kill, 0));
+    live(Rule::NeedlessFailure, honest, |s| break_new(s.add(Event::Storm)));
+    live(Rule::NeedlessFailure, honest, |s| break_new(s.add(Event::Storm).suffer(KEEPER, Fault::Pause, 3)));
 }

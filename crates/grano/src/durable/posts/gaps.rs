@@ -8,7 +8,7 @@ use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Result};
 
 use super::failures;
-use super::losses::{Entry, Losses, Runs};
+use super::losses::{Entry, Holdings, Losses, Runs};
 use super::rows::{Gap, Reach};
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::LeaderTerm;
@@ -67,8 +67,8 @@ pub(super) fn read(term: &LeaderTerm, key: &[u8]) -> Result<Gap> {
 pub(super) enum Report {
     /// It lacked these as it took the next letter.
     Gap(Range<u64>),
-    /// Its count, after the sender had delivered so many. With `is_settled`, each letter in it has its verdict.
-    Count { taken: u64, delivered: u64, is_settled: bool },
+    /// What it has, after the sender had delivered so many.
+    Count { holdings: Holdings, delivered: u64 },
 }
 
 /// A stream's records, once they have taken in a report.
@@ -77,8 +77,6 @@ pub(super) struct Revision {
     lost: Runs,
     /// The entries that stand for fewer letters than they did.
     shrunk: Vec<usize>,
-    /// The report cannot yet show whether any listed letter is back.
-    pub is_partial: bool,
 }
 
 fn losses_key(gap_key: &[u8]) -> Vec<u8> {
@@ -88,30 +86,23 @@ fn losses_key(gap_key: &[u8]) -> Vec<u8> {
 impl Revision {
     pub fn of(term: &LeaderTerm, key: &[u8], report: Report) -> Result<Revision> {
         let mut losses: Losses = term.read(&losses_key(key))?.unwrap_or_default();
-        let (mut shrunk, mut is_partial) = (Vec::new(), false);
+        let mut shrunk = Vec::new();
         let lacking = match report {
-            Report::Gap(gap) => {
-                losses.add_gap(gap.clone());
-                Runs::of(gap)
-            }
-            Report::Count { taken, delivered, is_settled: false } => {
-                is_partial = !losses.is_empty();
-                Runs::of(taken..delivered)
-            }
-            Report::Count { taken, delivered, is_settled: true } => {
-                let lacking = losses.lacking(taken, u64::MAX);
+            Report::Gap(gap) => Runs::of(gap),
+            Report::Count { holdings, delivered } => {
+                let lacking = holdings.lacking(u64::MAX);
                 for (place, entry) in losses.entries.iter_mut().enumerate() {
                     let left = entry.letters.clone().within(&lacking);
-                    if entry.generation == term.generation && left.count() < entry.letters.count() {
+                    if left.count() < entry.letters.count() {
                         entry.letters = left;
                         shrunk.push(place);
                     }
                 }
-                losses.lacking(taken, delivered)
+                holdings.lacking(delivered)
             }
         };
         let lost = losses.unlisted(read(term, key)?.effects_among(lacking));
-        Ok(Revision { losses, lost, shrunk, is_partial })
+        Ok(Revision { losses, lost, shrunk })
     }
 
     pub fn changes_list(&self) -> bool {
@@ -130,8 +121,8 @@ pub(super) async fn list(
 ) -> Result<()> {
     let (memory, mut batch) = (term.memory(tenant.space), Batch::new());
     let _alone = memory.ringers.gaps.lock().await;
-    let Revision { mut losses, lost, shrunk, .. } = Revision::of(term, key, report)?;
-    for Entry { id, letters, .. } in shrunk.into_iter().map(|place| &losses.entries[place]) {
+    let Revision { mut losses, lost, shrunk } = Revision::of(term, key, report)?;
+    for Entry { id, letters } in shrunk.into_iter().map(|place| &losses.entries[place]) {
         let left = letters.count();
         tracing::warn!(peer = tenant.name, object = %sender, left, "a restore has brought back posts that were listed as lost");
         failures::amend(tenant, sender, id, (left > 0).then(|| finding.error(left)), &mut batch);
@@ -139,7 +130,7 @@ pub(super) async fn list(
     losses.entries.retain(|it| it.letters.count() > 0);
     if lost.count() > 0 {
         let id = failures::list(tenant, sender, &Bytes::new(), &finding.error(lost.count()), &mut batch);
-        losses.entries.push(Entry { id, letters: lost, generation: term.generation });
+        losses.entries.push(Entry { id, letters: lost });
     }
     losses.trim();
     batch.put(&losses_key(key), &records::to_bytes(&losses));

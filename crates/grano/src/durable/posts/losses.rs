@@ -1,7 +1,7 @@
 //! Which of a stream's letters its receiver lacks, and which of those are listed.
 //!
-//! A receiver may be restored from one backup and then from another, earlier or later. Its count names the last letter
-//! that it has. That letter ran behind known gaps, so the count also tells which earlier ones it has.
+//! A receiver may be restored from one backup and then from another, earlier or later. Each backup has its own count
+//! and [`Skipped`], so the receiver's word is exact in whatever order they are tried.
 
 use std::ops::Range;
 
@@ -37,10 +37,47 @@ impl Runs {
     }
 }
 
+/// At a receiver: the letters that it lacked as it took a later one, in order.
+#[derive(Clone, Default, PartialEq, Debug, Serialize, Deserialize)]
+pub(super) struct Skipped(Vec<Range<u64>>);
+
+impl Skipped {
+    /// It takes this letter, and lacks so many just before it.
+    pub fn note(&mut self, number: u64, missing: u64) {
+        let start = number.saturating_sub(missing);
+        // A sender that has gone back gives these numbers to other letters.
+        self.0.iter_mut().for_each(|gap| gap.end = gap.end.min(start));
+        self.0.retain(|gap| !gap.is_empty());
+        self.0.extend(Some(start..number).filter(|gap| !gap.is_empty()));
+        if self.0.len() > MOST_REMEMBERED {
+            // The letters between the two oldest then count as lost too.
+            let oldest = self.0.remove(0);
+            self.0[0].start = oldest.start;
+        }
+    }
+}
+
+/// A receiver's word on one stream.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Holdings {
+    /// The number of the next letter.
+    pub taken: u64,
+    pub skipped: Skipped,
+}
+
+impl Holdings {
+    /// The letters before `end` that it does not have.
+    pub fn lacking(&self, end: u64) -> Runs {
+        let held = Runs::of(0..self.taken).without(self.skipped.0.iter().take(MOST_REMEMBERED));
+        Runs::of(0..end).without(&held.0)
+    }
+}
+
+/// At a sender: what is listed.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Losses {
-    /// The letters that the receiver lacked when it took the next one, by that one's number.
-    gaps: Vec<Range<u64>>,
+    /// The entries for letters before this one are forgotten, and stay as they are.
+    floor: u64,
     pub entries: Vec<Entry>,
 }
 
@@ -49,51 +86,24 @@ pub(super) struct Losses {
 pub(super) struct Entry {
     pub id: Vec<u8>,
     pub letters: Runs,
-    /// The sender's. Its own restore may have lost a gap, so nothing from before that is taken off the list.
-    pub generation: u64,
+}
+
+impl Entry {
+    fn end(&self) -> u64 {
+        self.letters.0.iter().map(|run| run.end).max().unwrap_or(0)
+    }
 }
 
 impl Losses {
-    /// What a receiver lacks of the letters before `end`, if its count is `taken`.
-    pub fn lacking(&self, taken: u64, end: u64) -> Runs {
-        let (mut lacking, mut count) = (Runs::of(taken..end), taken);
-        for gap in self.gaps.iter().rev() {
-            if gap.end < count {
-                lacking.0.push(gap.clone());
-                count = gap.start;
-            }
-        }
-        lacking
-    }
-
     pub fn unlisted(&self, letters: Runs) -> Runs {
-        letters.without(self.entries.iter().flat_map(|it| &it.letters.0))
+        letters.without(self.entries.iter().flat_map(|it| &it.letters.0).chain([&(0..self.floor)]))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.gaps.is_empty() && self.entries.is_empty()
-    }
-
-    pub fn add_gap(&mut self, gap: Range<u64>) {
-        match self.gaps.binary_search_by_key(&gap.end, |it| it.end) {
-            // The letter has run again, and either turn may be the one that a backup has.
-            Ok(place) => self.gaps[place].start = self.gaps[place].start.min(gap.start),
-            Err(place) => self.gaps.insert(place, gap),
-        }
-    }
-
-    /// Forgets the oldest. An entry goes with its gap, or its letters would seem to be back.
+    /// Forgets the oldest.
     pub fn trim(&mut self) {
-        let ends = self.entries.iter().filter_map(|it| it.letters.0.iter().map(|run| run.end).max());
-        let surplus = |mut ends: Vec<u64>| {
-            ends.sort_unstable();
-            ends.into_iter().rev().nth(MOST_REMEMBERED)
-        };
-        if let Some(floor) = surplus(ends.collect()).max(surplus(self.gaps.iter().map(|it| it.end).collect()))
-        {
-            self.gaps.retain(|it| it.end > floor);
-            self.entries.retain(|it| it.letters.0.iter().all(|run| run.start >= floor));
-        }
+        self.entries.sort_by_key(Entry::end);
+        let surplus = self.entries.len().saturating_sub(MOST_REMEMBERED);
+        self.floor = self.entries.drain(..surplus).map(|it| it.end()).fold(self.floor, u64::max);
     }
 }
 
@@ -102,13 +112,26 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_count_tells_which_letters_a_backup_has() {
+    fn a_receiver_knows_which_letters_it_lacks() {
         // Ten letters ran. A restore lost all but two, letters 10 and 11 ran, another lost 11, and 12 ran.
-        let mut losses = Losses::default();
-        [11..12, 2..10].into_iter().for_each(|gap| losses.add_gap(gap));
-        assert_eq!(losses.lacking(13, 13), Runs(vec![11..12, 2..10]));
-        assert_eq!(losses.lacking(12, 13), Runs(vec![12..13, 2..10]));
-        assert_eq!(losses.lacking(10, 13), Runs::of(10..13));
-        assert_eq!(losses.lacking(6, 13), Runs::of(6..13));
+        let mut it = Holdings { taken: 11, ..Holdings::default() };
+        it.skipped.note(10, 8);
+        assert_eq!(it.lacking(13), Runs(vec![2..10, 11..13]));
+        it.skipped.note(12, 1);
+        it.taken = 13;
+        assert_eq!(it.lacking(13), Runs(vec![2..10, 11..12]));
+        // The sender goes back, and writes another letter 6.
+        it.skipped.note(6, 0);
+        it.taken = 7;
+        assert_eq!(it.lacking(7), Runs::of(2..6));
+    }
+
+    #[test]
+    fn past_its_limit_a_receiver_claims_no_letter_that_it_lacks() {
+        let mut it = Holdings { taken: 600, ..Holdings::default() };
+        (0..300).for_each(|gap| it.skipped.note(2 * gap + 1, 1));
+        let lacking = it.lacking(600);
+        assert_eq!(lacking.0.len(), MOST_REMEMBERED);
+        assert!((0..300).all(|gap| lacking.0.iter().any(|run| run.contains(&(2 * gap)))));
     }
 }

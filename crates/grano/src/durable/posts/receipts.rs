@@ -15,10 +15,11 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Payload, Result};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::books::Pages;
 use super::failures::brief;
+use super::losses::{Holdings, Skipped};
 use super::opening::{LETTER, sealed, unsealed};
 use super::rows::{self, Run, Stamp, StreamId};
 use super::{DAY, Millis, horizon, invalid, millis};
@@ -124,7 +125,31 @@ struct Streams {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Receipts(BTreeMap<Run, Progress>);
+#[serde(from = "Stored")]
+pub(super) struct Receipts {
+    runs: BTreeMap<Run, Progress>,
+    skipped: Skipped,
+}
+
+/// A record from before version 0.6.0 ends after its runs.
+#[derive(Deserialize)]
+struct Stored(BTreeMap<Run, Progress>, #[serde(deserialize_with = "if_present")] Option<Skipped>);
+
+fn if_present<'de, D: Deserializer<'de>>(rest: D) -> std::result::Result<Option<Skipped>, D::Error> {
+    Ok(Skipped::deserialize(rest).ok())
+}
+
+impl From<Stored> for Receipts {
+    fn from(Stored(runs, skipped): Stored) -> Self {
+        // Its sender has listed the gaps whose verdicts it has saved, and they stay listed.
+        let unsaved = || {
+            let (mut skipped, verdicts) = (Skipped::default(), runs.values().flat_map(|it| &it.unusual));
+            verdicts.for_each(|(&number, verdict)| skipped.note(number, verdict.missing));
+            skipped
+        };
+        Self { skipped: skipped.unwrap_or_else(unsaved), runs }
+    }
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Progress {
@@ -147,18 +172,18 @@ impl Progress {
 }
 
 impl Receipts {
-    pub fn taken(&self) -> u64 {
-        self.0.values().map(|run| run.next).max().unwrap_or(0)
+    pub fn holdings(self) -> Holdings {
+        Holdings { taken: self.runs.values().map(|run| run.next).max().unwrap_or(0), skipped: self.skipped }
     }
 
     pub fn latest(&self) -> Option<Stamp> {
-        self.0.values().map(|run| run.latest).max()
+        self.runs.values().map(|run| run.latest).max()
     }
 
     fn answer_to(&self, envelope: &Envelope) -> Option<Answer> {
         let Envelope { run, number, stamp, .. } = *envelope;
-        let Some(Progress { next, latest, unusual, known_from }) = self.0.get(&run) else {
-            let is_too_old = self.0.range(run..).count() == MAX_RUNS;
+        let Some(Progress { next, latest, unusual, known_from }) = self.runs.get(&run) else {
+            let is_too_old = self.runs.range(run..).count() == MAX_RUNS;
             return is_too_old.then_some((Verdict { fate: Fate::Forgotten, missing: 0 }, envelope.id()));
         };
         let fate = if (*known_from..*next).contains(&number) { Fate::Ran } else { Fate::Forgotten };
@@ -168,12 +193,12 @@ impl Receipts {
 
     /// Takes a run's progress out. A new run goes on from the one before it, or from `first` if its sender has gone back.
     fn take(&mut self, run: Run, first: u64) -> Progress {
-        self.0.remove(&run).unwrap_or_else(|| {
-            let before = self.0.range(..run).next_back();
+        self.runs.remove(&run).unwrap_or_else(|| {
+            let before = self.runs.range(..run).next_back();
             let (next, latest) = before.map(|(_, it)| (it.next.min(first), it.latest)).unwrap_or_default();
-            self.0.values_mut().for_each(|other| other.forget_before(u64::MAX));
-            if self.0.len() == MAX_RUNS {
-                self.0.pop_first();
+            self.runs.values_mut().for_each(|other| other.forget_before(u64::MAX));
+            if self.runs.len() == MAX_RUNS {
+                self.runs.pop_first();
             }
             Progress { next, latest, known_from: next, ..Progress::default() }
         })
@@ -226,6 +251,7 @@ impl Envelope {
             // One of the two has gone back, so what is known of earlier numbers is of other letters.
             progress = Progress { known_from: self.number, ..Progress::default() };
         }
+        receipts.skipped.note(self.number, missing);
         progress.forget_before(self.first);
         progress.latest = self.stamp;
         progress.next = self.number.checked_add(1).ok_or_else(|| invalid("the post's number is too high"))?;
@@ -252,7 +278,7 @@ impl Receipt {
     }
 
     pub fn write(mut self, pages: &mut Pages, batch: &mut Batch) {
-        self.receipts.0.insert(self.run, self.progress);
+        self.receipts.runs.insert(self.run, self.progress);
         batch.put(&self.key, &records::to_bytes(&self.receipts));
         self.streams.inspect(|(key, streams)| batch.put(key, &records::to_bytes(streams)));
         pages.receipts.insert(self.key, self.receipts);
@@ -361,5 +387,22 @@ impl Tenant {
             }
         };
         Ok(self.peer()?.raw().host(Box::new(OneMethod(LETTER, withdraw))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::durable::posts::losses::Runs;
+
+    #[test]
+    fn the_gap_behind_an_earlier_release_s_unsaved_verdict_is_kept() -> Result<()> {
+        let unusual = BTreeMap::from([(5, Verdict { fate: Fate::Ran, missing: 3 })]);
+        let runs = BTreeMap::from([(Run::default(), Progress { next: 7, unusual, ..Progress::default() })]);
+        let mut receipts: Receipts = records::from_bytes(&records::to_bytes(&runs))?;
+        receipts.runs.values_mut().for_each(|run| run.forget_before(7));
+        let again: Receipts = records::from_bytes(&records::to_bytes(&receipts))?;
+        assert_eq!(again.holdings().lacking(7), Runs::of(2..5));
+        Ok(())
     }
 }

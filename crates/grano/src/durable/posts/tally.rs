@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::gaps::{self, Finding, Report, Revision};
+use super::losses::Holdings;
 use super::opening::{sealed, unsealed};
 use super::receipts::{KEPT, Receipts, WINDOW};
 use super::rows::{self, Keys, Letter, Reach, Released, Stream, StreamId};
@@ -40,9 +41,6 @@ const REST_FOR_EACH: Duration = Duration::from_millis(10);
 /// The rest between rounds for the references that are [old](Age::Old).
 const REST_FOR_OLD: Duration = Duration::from_secs(3600);
 
-/// How long the verdicts on letters that a receiver has counted may take.
-const FOR_VERDICTS: Duration = Duration::from_secs(2);
-
 /// How many receivers are asked at once.
 const AT_ONCE: usize = 64;
 
@@ -61,8 +59,8 @@ struct Tally {
 
 #[derive(Serialize, Deserialize)]
 enum Taken {
-    /// So many of each stream's letters.
-    Counts(Vec<u64>),
+    /// For each stream.
+    Counts(Vec<Holdings>),
     /// It has no such saved reference, and has this [horizon].
     Unknown(Option<Millis>),
     /// The object is deleted, or was never saved.
@@ -99,7 +97,7 @@ impl Tenant {
             _ => {}
         }
         let count = |stream: &StreamId| {
-            Ok(term.read::<Receipts>(&[&all[..], stream].concat())?.map_or(0, |it| it.taken()))
+            Ok(term.read::<Receipts>(&[&all[..], stream].concat())?.unwrap_or_default().holdings())
         };
         streams.iter().map(count).collect::<Result<_>>().map(Taken::Counts)
     }
@@ -226,32 +224,20 @@ impl Sender {
             let (counts, since) = match taken {
                 Taken::Counts(counts) => (counts, 0),
                 // It is newer than the backup, unless it has ended and been forgotten.
-                Taken::Unknown(horizon) => {
-                    (vec![0; page.len()], horizon::by_age(&self.term).min(horizon.unwrap_or(u64::MAX)))
-                }
+                Taken::Unknown(horizon) => (
+                    vec![Holdings::default(); page.len()],
+                    horizon::by_age(&self.term).min(horizon.unwrap_or(u64::MAX)),
+                ),
                 Taken::Moot => break,
             };
-            let mut later = None;
-            for (&Sent { keys, id, settled, delivered, written }, taken) in page.iter().zip(counts) {
-                is_whole &= taken.max(settled.count) >= written;
+            for (&Sent { keys, id, settled, delivered, written }, holdings) in page.iter().zip(counts) {
+                is_whole &= holdings.taken.max(settled.count) >= written;
                 if delivered.stamp.time() < since {
                     continue;
                 }
                 let key = keys.gap(&to, &id);
-                let count = |is_settled| Report::Count { taken, delivered: delivered.count, is_settled };
-                let mut report = count(taken <= settled.count);
-                // A busy stream always has letters whose verdicts are on their way.
-                if Revision::of(&self.term, &key, report.clone())?.is_partial {
-                    if later.is_none() {
-                        sleep(FOR_VERDICTS).await;
-                        let streams = self.reading(move |it| it.streams(&to)).await?.into_iter();
-                        later = Some(HashMap::<_, _>::from_iter(streams.map(|it| (it.id, it.settled.count))));
-                    }
-                    report = count(later.as_ref().and_then(|it| it.get(&id)).is_some_and(|&it| taken <= it));
-                }
-                let revision = Revision::of(&self.term, &key, report.clone())?;
-                is_whole &= !revision.is_partial;
-                if !revision.changes_list() {
+                let report = Report::Count { holdings, delivered: delivered.count };
+                if !Revision::of(&self.term, &key, report.clone())?.changes_list() {
                     continue;
                 }
                 if !names.contains_key(&keys) {

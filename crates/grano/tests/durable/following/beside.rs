@@ -33,11 +33,8 @@ impl Relay {
 }
 
 impl Ring {
-    /// Only for a tenant's move, since a hand-back beside slow disks can stop the paused clock (8.241).
-    fn slow_disks(&self, change: Change) {
-        if let Change::Move = change {
-            (0..3).for_each(|index| self.network.set_sync_time(self.node(index), MOMENT));
-        }
+    fn slow_disks(&self) {
+        (0..3).for_each(|index| self.network.set_sync_time(self.node(index), MOMENT));
     }
 
     /// Keeps the next hold open for most of a second.
@@ -78,7 +75,7 @@ async fn each_in_a_chain_of_shares_writes_after_his_giver() -> Result<()> {
             let passed = writing.oneway().write("alice", number).map(|()| relay.pass(&writing, number));
             async { passed?.await }
         });
-        it.slow_disks(change);
+        it.slow_disks();
         let _queued = it.prolong_hold().await?;
         it.there_and_back(change).await?;
         let (count, errors) = shares.await;
@@ -113,7 +110,7 @@ async fn forwards_through_another_nodes_facet_start_once_in_order() -> Result<()
                 std::future::ready(sent.map(|()| accepted.lock().unwrap().push(number)))
             }
         });
-        it.slow_disks(change);
+        it.slow_disks();
         let _queued = it.prolong_hold().await?;
         it.there_and_back(change).await?;
         let ((count, errors), _) = tokio::join!(calls, sends);
@@ -134,7 +131,7 @@ async fn another_nodes_promise_that_settles_during_the_move_keeps_its_order() ->
         let case =
             give(&it.bob, &it.bob.host(Case { returned: Some(promise.into_ref()) }), &it.alice).await?;
         let diary = case.returned().await?.unwrap();
-        it.slow_disks(change);
+        it.slow_disks();
         let _queued = it.prolong_hold().await?;
         let settling = async {
             sleep(Duration::from_millis(delay)).await;
@@ -155,7 +152,7 @@ async fn a_revocation_at_any_step_stops_later_messages_and_counts_them() -> Resu
         let holder = if place < 3 { it.node(place).transient_peer() } else { it.alice.clone() };
         let (grant, owners) = (it.grant::<Diary>("diary").await?, it.open(&it.bob, "diary").await?);
         let diary = holder.open::<Diary>(grant.ticket()).await?;
-        it.slow_disks(Change::Move);
+        it.slow_disks();
         let _queued = it.prolong_hold().await?;
         let revoking = async {
             sleep(step * 5 * MOMENT).await;
@@ -193,7 +190,7 @@ async fn a_crash_after_the_cut_loses_only_the_last_sends_and_counts_them() -> Re
         let mut it = Ring::start().await?;
         let ticket = it.grant::<Diary>("diary").await?.into_ticket();
         let diary = it.alice.open::<Diary>(&ticket).await?;
-        it.slow_disks(Change::Move);
+        it.slow_disks();
         let accepted = sending(&diary, async {
             let _ = tokio::time::timeout(2 * MOMENT * step, it.leave(Change::Move)).await;
             it.crash(victim);
@@ -215,7 +212,7 @@ async fn a_holder_follows_moves_that_come_with_no_pause() -> Result<()> {
     for is_cut_off in [false, true] {
         let it = Ring::start().await?;
         let diary = it.open(&it.alice, "diary").await?;
-        it.slow_disks(Change::Move);
+        it.slow_disks();
         (1..3).filter(|_| is_cut_off).for_each(|index| it.network.cut(&it.alice, it.node(index)));
         let accepted = sending(&diary, async {
             for from in [0, 1, 2, 0, 1] {
@@ -328,7 +325,7 @@ async fn posts_take_effect_once_in_order() -> Result<()> {
         let clerk = give(&dave, &clerk, &it.alice).await?;
         clerk.hire(&diary).await?;
         let posts = steadily(move |number| clerk.dictate(number));
-        it.slow_disks(change);
+        it.slow_disks();
         let _queued = it.prolong_hold().await?;
         it.there_and_back(change).await?;
         let (count, errors) = posts.await;
@@ -355,7 +352,7 @@ async fn what_is_dropped_at_any_step_is_freed() -> Result<()> {
             for _ in 0..twins {
                 diaries.push(it.open(&holder, "diary").await?);
             }
-            it.slow_disks(change);
+            it.slow_disks();
             let _queued = it.prolong_hold().await?;
             let dropping = async {
                 sleep(Duration::from_millis(delay)).await;

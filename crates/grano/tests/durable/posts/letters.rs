@@ -684,6 +684,68 @@ async fn the_list_of_lost_posts_follows_the_receiver_from_one_backup_to_another(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_backup_shows_a_loss_whose_verdict_its_sender_has_never_heard() -> Result<()> {
+    let (network, carol, mut dave, _) = linked().await?;
+    dave.restart(Site::copy_aside).await?;
+    carol.bureau().await.tell("first").await?;
+    dave.assert_notes(&["first"]).await;
+    dave.site.swap_copies();
+    dave.restart(Site::copy_aside).await?;
+
+    dave.site.swap_copies();
+    dave.restart(Site::put_copy_back).await?;
+    dave.node.reopen_grants().await?;
+    assert_eq!(listed_as_lost(&carol).await?, [1]);
+    // This makes a link and opens the saved reference, which both outlast the cut for a while.
+    let _opened = carol.bureau().await.other().await?;
+    sleep(Duration::from_secs(1)).await;
+    network.mute(&dave.node, &carol.node);
+    carol.bureau().await.tell("second").await?;
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(dave.bureau().await.notes().await?, ["second"]);
+
+    dave.restart(|site| {
+        std::fs::remove_dir_all(site.data().with_file_name("copy")).unwrap();
+        site.copy_aside();
+        site.swap_copies();
+        site.put_copy_back();
+    })
+    .await?;
+    network.heal();
+    dave.node.reopen_grants().await?;
+    dave.assert_notes(&["first", "second"]).await;
+    assert_eq!(listed_as_lost(&carol).await?, [0; 0]);
+
+    dave.site.swap_copies();
+    dave.restart(Site::put_copy_back).await?;
+    dave.node.reopen_grants().await?;
+    assert_eq!(listed_as_lost(&carol).await?, [1]);
+    dave.assert_notes(&["second"]).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entry_goes_with_a_later_backup_though_its_sender_has_been_restored_since() -> Result<()> {
+    let (_network, mut carol, mut dave, _) = linked().await?;
+    dave.restart(Site::copy_aside).await?;
+    carol.bureau().await.tell("paid").await?;
+    dave.assert_notes(&["paid"]).await;
+    dave.site.swap_copies();
+    dave.restart(Site::copy_aside).await?;
+    for expected in [&[1][..], &[]] {
+        dave.site.swap_copies();
+        dave.restart(Site::put_copy_back).await?;
+        assert_eq!(listed_as_lost(&carol).await?, expected);
+        if !expected.is_empty() {
+            carol.restart(Site::copy_aside).await?;
+            carol.restart(Site::put_copy_back).await?;
+            carol.node.reopen_grants().await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn posts_that_a_later_backup_brings_back_are_no_longer_listed() -> Result<()> {
     let (_network, carol, mut dave, _) = linked().await?;
     dave.restart(Site::copy_aside).await?;
