@@ -15,6 +15,6 @@
 **Fix.** A folder that has had a default witness holds an empty file, `witnessed`. With that, no keepers and no witness, the node refuses, and says how to go on. A copied folder still starts with its grants closed, and one from an earlier release with them open.
 
 **Cost.** A container that keeps only `/data` fails at its second start, until both are in one volume or the witness is named.
-A folder directly in the system's temporary folder still has no witness, since anybody could plant one there. That is open as [1.182](1.182-temporary-folder-hides-rollback.md).
+A folder directly in the system's temporary folder still had no witness, since anybody could plant one there. That was [1.182](1.182-temporary-folder-hides-rollback.md).
 
 **Test.** `a_folder_takes_a_new_default_witness_only_when_told_to_and_keeps_its_grants`. It used to assert that the witness is made again unasked.

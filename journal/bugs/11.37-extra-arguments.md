@@ -25,3 +25,15 @@ For decorators, `test_a_decorator_hides_no_extra_argument`.
 
 **Narrowed.** That undone cut was wrong only where a default other than `None` took the place of the `None`. So it is made wherever the wrapped function has no such default, or the decorator sets `__signature__`.
 In the rest, nothing says whether the decorator consumes an argument, so the `None` is passed and the call fails loudly. The test is `test_a_decorator_is_not_passed_an_extra_none`.
+
+## Why the rest stays open
+
+Take `purge(self, days=30)` behind a decorator with `*args`, and the call `purge(7, None)`. If the decorator passes all on, the `None` must be cut. If it takes the first as a token, the `None` is `days`, and cutting it would purge 30 days.
+Both have the same signature and the same `__wrapped__`. They differ only in what their code does, so no rule that looks before the call is right for both.
+
+| Option | Trouble |
+|---|---|
+| Call again without the `None` after a `TypeError` | The decorator runs twice, and may have charged or logged. |
+| Run a copy of the decorator whose closure holds a function that cuts it | It then holds another function than its own. A holder could pass a check such as `method in admin_only` by adding a `None`. |
+
+Both were only read. A loud failure is the least harm, and a decorator that sets `__signature__` has none.

@@ -15,17 +15,18 @@
 | A refusal in a try that gave up | Only of a one-way message behind that tenant's gate, until a lease after the try. | The same |
 | A break or a loss after a pause or a cut | Only if it, and the outages within 4 s of it, add up to over 4 s. A stop or a move that gives up is still excused by any fault. | `an_outage_of_up_to_four_seconds_excuses_no_break`, `nor_does_it_excuse_a_loss`, `outages_that_come_close_together_add_up` |
 | A break after a keeper's fault | Only if that keeper served the ledger, or another member had a fault too. | `one_keepers_fault_ends_no_grants_gate_unless_it_serves` |
+| A failure of a reference that has yet to work | Only after some node's fault, a move or a hand-back, or a failure of the reference that it came from. The manual lets any node's fault break it. | `a_reference_that_has_yet_to_work_breaks_only_after_some_node_s_fault` |
 
 Outages add up whichever nodes they strike. A held gate depends on a link between its maker and its host, so counting each node's by itself would call 6 s of silence on that link brief.
 
 **It is still open.** [The audit's page](../../crates/grano-audit/README.md) lists the excuses that remain. Another model compared them with the manual, and these are wider. The first step has none of them.
 
-- A reference may fail, or lose a message in a move, if it has yet to work.
+- A reference may lose a message in a move if it has yet to work. It may also fail then, while any tenant or ledger changes places.
 - Holders who can move are not judged.
 - A stop that has counted anything may have lost any number.
 - The move of another tenant's gate excuses a lost message, wherever its holder and its host are.
 - A one-way message may be refused whenever a keeper serves its ledger, since no try at a hand-back is recorded.
 
-Its expected failure is `grano-known-issues/scripts/audit_excuses_new_reference.py`, which shows the first.
+Its expected failure is `grano-known-issues/scripts/audit_excuses_movable_holder.py`, which shows the second. To end the others, the record must name each holder's tenant and each try at a hand-back.
 
 **The narrower excuses found nothing new** in four records of each short audit, judged both ways, or in a storm of 60 s on six nodes (seed 5, with kills, pauses and mutes). All were short of cores.

@@ -18,6 +18,6 @@
 **Cost.** One more read for each stream of a receiver that has been restored, once in each of its terms. A busy stream that has had a loss waits 2 s for its verdicts.
 
 **Limits.** An entry is left as it is if an earlier release made it, or if its sender has been restored since, as that may have lost a gap. So are the oldest beyond 256 for one stream. Each errs towards listing.
-One case errs the other way, and was found by reading: a backup that is taken between a letter's run behind a gap and its verdict, if another restore then comes before that verdict does. The sender never hears of that gap. These are open as [3.182](3.182-lost-post-is-not-listed.md).
+One case errs the other way, and was found by reading: a backup that is taken between a letter's run behind a gap and its verdict, if another restore then comes before that verdict does. The sender never hears of that gap. That was [3.182](3.182-lost-post-is-not-listed.md), whose fix has replaced this one.
 
 **Tests.** `posts_that_a_later_backup_brings_back_are_no_longer_listed` and `the_list_of_lost_posts_follows_the_receiver_from_one_backup_to_another`.

@@ -1,4 +1,4 @@
-# 6.182: a sharer's fault breaks references that have nothing to do with her (open)
+# 6.182: a sharer's fault breaks references that have nothing to do with her
 
 **Found by** a model testing the fix of [6.70](6.70-notices-that-no-mark-covers.md) against the guarantees.
 
@@ -7,6 +7,11 @@
 **Cause.** The notice may not start after Dave's term. Nobody has been revoked, so its loss must be told, and the only means is to break the whole session (`Keeper::cut_off`, `expire_warrants`).
 By reading, a listener that was busy for 6 s more had the same effect before there were warrants.
 
-**What a fix needs.** A way to end one guard's flow and tell both ends, as a Recall does for a revocation, that leaves the session alone.
+**Fix.** Dave drops that guard's notices with a Recall, as at a revocation, and leaves the session alone. The Recall says that the guard has broken, so nobody is told of a revocation.
+The break was there to tell of the loss, and both ends learn of that without it. Dave's reference to the listener breaks, and since protocol 8 counts what it lost. Alice's reference to the feed is behind the same gate, and breaks with it.
 
-**Expected failure.** `sharers_fault_breaks_others.rs`.
+**Where the session still breaks.** If the guard ends with a term of Dave's own ledger, the listener's reference may have followed him, and she would see nothing. And her node still breaks it if a notice gets neither a warrant nor a Recall for a lease, which only a fault of Dave's can cause.
+
+**Cost.** One byte in a Recall.
+
+**Test.** `a_sharers_fault_drops_her_share_s_notices_and_breaks_no_other_reference`.

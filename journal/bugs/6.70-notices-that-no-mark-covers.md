@@ -44,4 +44,4 @@ Such a notice was sent while she still had access. Nothing new is sent after the
 **Cost.** One frame for each such guard and session every 2.5 s, while it has notices. The first notice to a node that Dave has never met waits up to a tick after its hello. A revocation within a lease of a holder's crash waits for the rest of that lease.
 If Dave loses Carol for a whole term, a notice that has not started by then is lost, with a break. It used to get 6 s more. `a_holder_that_loses_the_sharer_hears_of_the_break_after_its_last_message` asserted that very delivery, and now asserts that it never comes.
 
-**Tests.** The last five in `sharing/notices.rs`. The simulator has no sabotage control for warrants. The break takes a whole session, which is [6.182](6.182-sharers-fault-breaks-others.md).
+**Tests.** The last five in `sharing/notices.rs`. The simulator has no sabotage control for warrants. The break took a whole session, which was [6.182](6.182-sharers-fault-breaks-others.md).

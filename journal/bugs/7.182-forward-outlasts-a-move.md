@@ -5,7 +5,7 @@
 **How it showed.** Alice's call passes Bob's facet and then Carol's, all on one node, and waits for 30 s at a busy document on another. Bob moves. Her reference breaks, her call fails as `Failed`, and it starts afterwards. From another node she is safe, by her mandate.
 
 **Cause.** A removal recalls such forwards before it breaks references. A move did not, since its drain has waited for them. But a drain waits to the end only for one-way messages, and gives up on calls that stall.
-A keeper whose lease has lapsed for 8 s does not wait either. That is open as [7.251](7.251-forward-outlasts-a-lease.md).
+A keeper whose lease has lapsed for 8 s does not wait either. That was [7.251](7.251-forward-outlasts-a-lease.md).
 
 | Option | Verdict |
 |---|---|
@@ -17,6 +17,6 @@ A keeper whose lease has lapsed for 8 s does not wait either. That is open as [7
 
 **Cost.** By the recall's limits, a tenant with such a call unanswered pauses longer by a round trip, by 2.5 s if its target is busy, and by a lease if that node is silent. In a hand-back its whole ledger does. Each such forward takes one more lock.
 
-**Not covered.** A home that hands its ledger to a keeper keeps its peers, and recalls nothing. Only references from tickets break then, and that was not staged.
+**Not covered.** A home that hands its ledger to a keeper keeps its peers, and recalls nothing. Only references from tickets break then, which is [7.301](7.301-forward-outlasts-a-gate.md).
 
 **Tests.** `no_forwarded_call_starts_once_a_move_has_broken_a_neighbour_s_reference`, and the three after it in `left_forwards.rs`.

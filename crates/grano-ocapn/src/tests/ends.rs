@@ -406,7 +406,7 @@ async fn a_bare_connection_that_ends_is_no_goodbye() {
 
 #[tokio::test]
 async fn an_abort_says_how_many_one_way_messages_were_read_and_did_not_start() {
-    use grano_vat::untyped::{AsCap, FromCap};
+    use grano_vat::untyped::AsCap;
 
     let host = Host::start().await;
     let (permits, started) = (Arc::new(Semaphore::new(0)), watch::Sender::default());

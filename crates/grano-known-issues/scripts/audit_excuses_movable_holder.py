@@ -1,4 +1,4 @@
-"""The audit reports a reference that breaks with no fault, also before its first reply."""
+"""The audit reports a reference that breaks with no fault, also if its holder could have moved."""
 
 from rig import CONTROL, bug
 from rig.audit import passes
@@ -13,7 +13,7 @@ if passes(
         (1, 0, {"Tenant": {"tenant": TENANT}}),
         (1, 0, {"Made": {"object": OBJECT, "is_settled": True}}),
         (2, 1, {"Issued": {"handle": 1, "authority": ungated, "origin": "Made"}}),
-        (2, 1, {"Held": {"handle": 1, "is_settled": True}}),
+        (2, 1, {"Held": {"handle": 1, "is_settled": False}}),
         (3, 1, {"Sent": {"stamp": call, "wants_reply": True}}),
         (4, 0, {"Delivered": {"stamp": call, "object": OBJECT, "thread": 1}}),
         (5, 1, {"Answered": {"stamp": call, "outcome": {"Ok": None} if CONTROL else {"Err": broken}}}),
