@@ -61,6 +61,7 @@ pub use host::{Declined, Described, Hand, Host, Incoming, Message, MovedLane, Or
 pub use ids::{HoldId, Import, LinkId, PeerId, SessionId, WatchId, WatchedSet, WorkerId};
 pub use link::departure::LONGEST_LEAVE;
 pub use link::log::{Cursor, Purpose, Transmit, Urgency};
+pub use link::notices::Dropped;
 pub use link::shutters::{FacetLane, Standing};
 pub use mandate::{Mandate, UnheardRefusal, Unstarted};
 pub use node::checks::Check;
@@ -80,7 +81,7 @@ pub use steps::cancelling::caller_cut_off;
 pub use steps::flush::LONGEST_FLUSH;
 pub use steps::inspect::{Holding, LinkStatus};
 pub use steps::moving::Follower;
-pub use steps::recalling::{Dropped, recalled};
+pub use steps::recalling::recalled;
 pub use steps::relayed::OTHERS_PATIENCE;
 pub use steps::shutting::{AwaitedSender, FOR_SENDERS_TO_FACETS, Opening};
 pub use steps::shutting_gates::AwaitedHolder;

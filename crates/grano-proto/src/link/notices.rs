@@ -6,7 +6,6 @@ use grano_wire::GuardId;
 
 use crate::ids::SessionId;
 use crate::link::warrants::Warrants;
-use crate::steps::recalling::Dropped;
 
 /// About what a row takes.
 const ROW_BYTES: usize = 96;
@@ -17,6 +16,15 @@ pub struct Notices {
     /// The number of each of our guards' last Recall, until that is answered.
     pub asked: BTreeMap<GuardId, (u64, SessionId)>,
     pub warrants: Warrants,
+}
+
+/// Why a Recall drops a guard's messages.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Dropped {
+    /// Its share has been taken back.
+    Revoked,
+    /// The sender has lost a gate that another node has made.
+    Broken,
 }
 
 /// The messages of one of the other node's guards.

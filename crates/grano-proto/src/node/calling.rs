@@ -7,8 +7,8 @@ use crate::duty::Duty;
 use crate::errors::link_ended;
 use crate::host::{Host, Message};
 use crate::ids::{Import, Lane, LinkId, PeerId, SessionId};
+use crate::link::notices::Dropped;
 use crate::node::endpoint::Endpoint;
-use crate::steps::recalling::Dropped;
 
 impl<H: Host> Endpoint<H> {
     /// A handle to the root object of peer `host` on `node`, which is dialled if need be.

@@ -4,7 +4,7 @@ use grano_wire::{Error, ErrorKind, Frame, GuardId};
 
 use crate::host::Host;
 use crate::ids::SessionId;
-use crate::link::notices::Arrived;
+use crate::link::notices::{Arrived, Dropped};
 use crate::link::state::Link;
 use crate::receipt::Receipt;
 
@@ -14,15 +14,6 @@ pub fn recalled() -> Error {
         ErrorKind::Revoked,
         "this reference came through a grant that ended before the message could start",
     )
-}
-
-/// Why a Recall drops a guard's messages.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Dropped {
-    /// Its share has been taken back.
-    Revoked,
-    /// The sender has lost a gate that another node has made.
-    Broken,
 }
 
 impl Dropped {

@@ -16,11 +16,11 @@ use crate::link::lanes::INLINE_BYTES;
 use crate::link::lease::Heard;
 use crate::link::log::{SHORTEST_FULL_BATCH, Urgency, hash};
 use crate::link::names::Vouch;
+use crate::link::notices::Dropped;
 use crate::link::state::{Arrears, Link};
 use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
 use crate::steps::look_ahead::LOOK_AHEAD;
-use crate::steps::recalling::Dropped;
 
 /// How many bytes of the batches that were waiting for a lost one are taken in at once.
 const CATCH_UP_BYTES: usize = 256 << 10;

@@ -20,6 +20,7 @@ use crate::link::incoming::{Call, Context};
 use crate::link::lanes::INLINE_BYTES;
 use crate::link::lines::{Arrived, Item, Line};
 use crate::link::log::Urgency;
+use crate::link::notices::Dropped;
 use crate::link::references::Reference;
 use crate::link::state::Link;
 use crate::link::uploads::{Download, Large, Upload};
@@ -31,7 +32,6 @@ use crate::session::answers::{Answer, Progress};
 use crate::session::running::Activity;
 use crate::steps::cancelling::caller_cut_off;
 use crate::steps::crossing::MAX_REDEMPTION_BYTES;
-use crate::steps::recalling::Dropped;
 use crate::steps::references::{Behind, may_lead_elsewhere};
 
 /// On a congested link a longer reply waits like a large one, so that it is charged to its peer.
