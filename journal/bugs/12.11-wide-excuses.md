@@ -30,3 +30,4 @@ Outages add up whichever nodes they strike. A held gate depends on a link betwee
 Its expected failure is `grano-known-issues/scripts/audit_excuses_movable_holder.py`, which shows the second. To end the others, the record must name each holder's tenant and each try at a hand-back.
 
 **The narrower excuses found nothing new** in four records of each short audit, judged both ways, or in a storm of 60 s on six nodes (seed 5, with kills, pauses and mutes). All were short of cores.
+Nor did the excuse for new references, in one run of each short audit, which were short of cores too. The full audit has not been run with it.
