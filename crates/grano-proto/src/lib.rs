@@ -62,6 +62,7 @@ pub use host::{Declined, Described, Hand, Host, Incoming, Message, MovedLane, Or
 pub use ids::{HoldId, Import, LinkId, PeerId, SessionId, WatchId, WatchedSet, WorkerId};
 pub use link::departure::LONGEST_LEAVE;
 pub use link::log::{Cursor, Purpose, Transmit, Urgency};
+pub use link::notices::Dropped;
 pub use link::shutters::{FacetLane, Standing};
 pub use mandate::{Mandate, UnheardRefusal, Unstarted};
 pub use node::checks::Check;

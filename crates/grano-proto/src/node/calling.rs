@@ -7,6 +7,7 @@ use crate::duty::Duty;
 use crate::errors::link_ended;
 use crate::host::{Host, Message};
 use crate::ids::{Import, Lane, LinkId, PeerId, SessionId};
+use crate::link::notices::Dropped;
 use crate::node::endpoint::Endpoint;
 
 impl<H: Host> Endpoint<H> {
@@ -17,7 +18,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Asks to be told once none of a guard's messages can start. Returns whether all have been written. Unless it
     /// `drops` them, it asks nothing until then.
-    pub fn recall(&mut self, session: SessionId, guard: GuardId, drops: bool) -> bool {
+    pub fn recall(&mut self, session: SessionId, guard: GuardId, drops: Option<Dropped>) -> bool {
         self.on(session.link, |link| link.recall(session, guard, drops)).unwrap_or(true)
     }
 
