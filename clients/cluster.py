@@ -32,9 +32,10 @@ def grano(*words: object) -> str:
     return subprocess.check_output([GRANO, *map(str, words)], stdin=subprocess.DEVNULL, text=True).strip()
 
 
-def start(folder: Path, port: int) -> subprocess.Popen[bytes]:
+def start(folder: Path, port: int, host: str = HOST) -> subprocess.Popen[bytes]:
     config = folder / "grano.toml"
-    text = config.read_text().replace("127.0.0.1", HOST)
+    text = config.read_text().replace("127.0.0.1", host)
+    text = text.replace("0.0.0.0:", f"{host}:")
     url = URL or f"wss://{HOST}:{PROXY_PORT}/{port}"
     config.write_text(text.replace("advertise = [", f'advertise = ["{url}", '))
     with (folder / "node.log").open("w") as log:
@@ -69,8 +70,8 @@ def main() -> None:
         grano("init", root, *(f"-a{address}" for address in ADDRESSES))
         folders = {name: root / f"node{index}" for index, name in enumerate(PORTS)}
         nodes = {}
-        for name, port in PORTS.items():
-            nodes[name] = stack.enter_context(start(folders[name], port))
+        for (name, port), address in zip(PORTS.items(), ADDRESSES, strict=True):
+            nodes[name] = stack.enter_context(start(folders[name], port, address.partition(":")[0]))
             stack.callback(nodes[name].kill)
         site: dict[str, object] = {"host": HOST, "proxyPort": PROXY_PORT, "carolsPid": nodes["carol"].pid}
         for name, folder in folders.items():
