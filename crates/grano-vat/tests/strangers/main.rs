@@ -114,7 +114,7 @@ fn any_frames_leave_a_node_whole() {
             Step::Raw(_) | Step::Damage(..) | Step::Goodbye | Step::Forget(_) | Step::RemovePeer => {
                 *draw < 16
             }
-            Step::Idle | Step::Start | Step::MovePeer(_) => *draw < 16,
+            Step::Idle | Step::Start | Step::MovePeer(_) | Step::Part(_) => *draw < 16,
             Step::Leave | Step::Starve(_) | Step::Desert(..) => *draw < 4,
             _ => *draw < 64,
         });
@@ -122,13 +122,13 @@ fn any_frames_leave_a_node_whole() {
         assert!(!HAS_PANICKED.load(SeqCst), "a job panicked");
     }
     // A node says that it is behind or full only under a long queue, and its beacons come from a transport.
-    // It stops its senders only in a drain, and recalls only what it has sent through a guard.
+    // It stops its senders only in a drain, and recalls only what it has sent through a guard. This one has no streams.
     let missed = |kind: &&&str| {
         !reach.taken.contains(*kind)
             || !reach.heard.contains(*kind)
                 && ![
                     "Behind", "Pace", "Waiting", "Beacon", "Shut", "Lull", "ShutLane", "Gave", "Suspend",
-                    "ShutGate", "Recall", "Warrant", "Moved", "Slow",
+                    "ShutGate", "Recall", "Warrant", "Moved", "Slow", "Listen", "Part",
                 ]
                 .contains(kind)
     };

@@ -230,6 +230,8 @@ pub enum Step<'a> {
     Cut(u8, bool),
     Deaf(u8),
     Orphan(Recent),
+    Listen(Recent, u16),
+    Part(Recent),
     Stuck(Session, Own, u8),
     Beacon(u8),
     /// Leaves a facet's forwards to one of the stranger's objects without room.
@@ -746,6 +748,10 @@ impl Play<'_> {
             Step::Heard(recent) => Frame::Heard { question: recent.below(side.stranger.number) },
             Step::Cut(id, is_last) => Frame::Cut { party: party(id), is_last },
             Step::Beacon(byte) => Frame::Beacon { beacon: Beacon([byte; 32]) },
+            Step::Listen(recent, credit) => {
+                Frame::Listen { question: recent.below(side.stranger.number), credit }
+            }
+            Step::Part(recent) => Frame::Part { question: question(recent), bytes: b"\x90"[..].into() },
             Step::Orphan(recent) => Frame::Orphan { question: recent.below(side.stranger.number) },
             Step::Stuck(session, own, hops) => Frame::Stuck {
                 session: session.pair(),
