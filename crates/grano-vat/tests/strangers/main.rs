@@ -114,7 +114,7 @@ fn any_frames_leave_a_node_whole() {
             Step::Raw(_) | Step::Damage(..) | Step::Goodbye | Step::Forget(_) | Step::RemovePeer => {
                 *draw < 16
             }
-            Step::Idle | Step::Start | Step::MovePeer(_) | Step::Part(_) => *draw < 16,
+            Step::Idle | Step::Start | Step::MovePeer(_) | Step::Push(_) => *draw < 16,
             Step::Leave | Step::Starve(_) | Step::Desert(..) => *draw < 4,
             _ => *draw < 64,
         });

@@ -231,7 +231,7 @@ pub enum Step<'a> {
     Deaf(u8),
     Orphan(Recent),
     Listen(Recent, u16),
-    Part(Recent),
+    Push(Recent),
     Stuck(Session, Own, u8),
     Beacon(u8),
     /// Leaves a facet's forwards to one of the stranger's objects without room.
@@ -751,7 +751,7 @@ impl Play<'_> {
             Step::Listen(recent, credit) => {
                 Frame::Listen { question: recent.below(side.stranger.number), credit }
             }
-            Step::Part(recent) => Frame::Part { question: question(recent), bytes: b"\x90"[..].into() },
+            Step::Push(recent) => Frame::Part { question: question(recent), bytes: b"\x90"[..].into() },
             Step::Orphan(recent) => Frame::Orphan { question: recent.below(side.stranger.number) },
             Step::Stuck(session, own, hops) => Frame::Stuck {
                 session: session.pair(),
