@@ -11,7 +11,8 @@ use grano_transport::{Address, Detached};
 use grano_vat::{LinkId, WorkerId, spin};
 
 use crate::census::thread_cpu_time;
-use crate::crew::Berth;
+use crate::udp::Dedicated;
+use crate::websocket::Travelling;
 
 /// Beyond this many letters, datagrams are dropped, as a full socket would drop them. A crowd's small ones get more room.
 const MOST_DATAGRAMS: usize = 1024;
@@ -40,6 +41,14 @@ impl Traffic {
     pub(crate) fn take(&self) -> u64 {
         self.0.swap(0, Relaxed)
     }
+}
+
+/// The socket that goes to another worker with a link.
+pub(crate) enum Berth {
+    Udp(Dedicated),
+    Web(Travelling),
+    /// None does, since many links use it. Whoever reads it passes the link's datagrams on.
+    Shared,
 }
 
 /// The terms on which a further worker has a link.

@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender};
+use grano_transport::Address;
 use grano_vat::{Env, MAX_WORKERS, Runnable, Time};
 use mio::Registry;
 use rustix::time::{ClockId, clock_gettime};
@@ -19,6 +20,7 @@ use crate::timers::Timers;
 use crate::tokio_context;
 use crate::trace::Tracer;
 use crate::wakeup::Wakeup;
+use crate::websocket::Writer;
 
 /// One worker's.
 pub(crate) struct SystemEnv {
@@ -61,6 +63,12 @@ impl SystemEnv {
             sibling.tracer.take();
         }
         Ok(Self { overlaps: self.overlaps.clone(), ..sibling })
+    }
+}
+
+impl Writer for SystemEnv {
+    fn write(&self, address: Address, bytes: &[u8], size: usize) {
+        self.leave(Letter::Output(address, bytes.to_vec(), size));
     }
 }
 

@@ -8,19 +8,11 @@ use grano_vat::Time;
 use mio::event::Event;
 use mio::{Registry, Token};
 
-use crate::desk::Letter;
+use crate::desk::{Berth, Letter};
 use crate::env::SystemEnv;
 use crate::port::Port;
-use crate::udp::{Dedicated, DedicatedSockets, Inbox, Outlet};
-use crate::websocket::{Travelling, WebSockets};
-
-/// The socket that goes to another worker with a link.
-pub(crate) enum Berth {
-    Udp(Dedicated),
-    Web(Travelling),
-    /// None does, since many links use it. Whoever reads it passes the link's datagrams on.
-    Shared,
-}
+use crate::udp::{DedicatedSockets, Inbox, Outlet};
+use crate::websocket::WebSockets;
 
 /// Where [`Berths`] has put one.
 #[derive(Clone, Copy)]

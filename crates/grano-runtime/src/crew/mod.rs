@@ -19,7 +19,6 @@ use grano_vat::{MAX_WORKERS, SecretKey, Vat, WorkerId};
 use mio::Poll;
 use parking_lot::Mutex;
 
-pub(crate) use self::berths::Berth;
 use self::berths::Berths;
 use self::carrier::Carrier;
 pub(crate) use self::spreading::Spreading;

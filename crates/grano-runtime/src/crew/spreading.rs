@@ -11,8 +11,8 @@ use tracing::debug;
 
 use super::balance::{Balance, FULL, Move, Reading};
 use super::lodgers::{HEAVY_LATELY, Lodgers};
-use super::{Berth, Crew, FIRST};
-use crate::desk::{Letter, SPAN, Tenancy, Traffic};
+use super::{Crew, FIRST};
+use crate::desk::{Berth, Letter, SPAN, Tenancy, Traffic};
 use crate::socket;
 use crate::udp::UdpSockets;
 
@@ -233,7 +233,8 @@ impl Spreading {
         let berth = if datagrams.datagrams(link).is_relayed {
             Berth::Shared
         } else if address.is_websocket() {
-            let socket = sockets.web.send_away(self.crew.vat.now(), address.remote, self.crew.env(worker));
+            let socket =
+                sockets.web.send_away(self.crew.vat.now(), address.remote, self.crew.env(worker).clone());
             let Some(socket) = socket else { return Ok(()) };
             Berth::Web(socket)
         } else if is_lodger || self.spare_sockets == 0 {

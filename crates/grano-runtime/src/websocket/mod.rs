@@ -26,10 +26,8 @@ use tracing::debug;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
 
 use self::connection::{Connection, End};
-pub(crate) use self::travel::Travelling;
+pub(crate) use self::travel::{Travelling, Writer};
 pub(crate) use self::usher::Usher;
-use crate::desk::Letter;
-use crate::env::SystemEnv;
 use crate::stats::Counters;
 
 /// What one turn reads from one connection. The shortest message takes 6 of these.
@@ -54,7 +52,7 @@ pub(crate) struct WebSockets {
     /// How many there may be.
     room: usize,
     /// Those that further workers have.
-    away: HashMap<SocketAddr, (Token, Arc<SystemEnv>)>,
+    away: HashMap<SocketAddr, (Token, Arc<dyn Writer>)>,
     /// Those that have closed at this one, if it is a further one.
     closed: Vec<Token>,
     /// The first worker's.
@@ -201,8 +199,11 @@ impl WebSockets {
     pub(crate) fn send(&mut self, remote: SocketAddr, bytes: &[u8], size: usize) -> bool {
         let Some(connection) = self.tokens.get(&remote).and_then(|token| self.connections.get_mut(token))
         else {
-            let letter = || Letter::Output(Address::of_websocket(remote), bytes.to_vec(), size);
-            return self.away.get(&remote).map(|(_, worker)| worker.leave(letter())).is_some();
+            return self
+                .away
+                .get(&remote)
+                .map(|(_, worker)| worker.write(Address::of_websocket(remote), bytes, size))
+                .is_some();
         };
         if !connection.is_open() || !connection.has_room(self.buffered.get() > MAX_BUFFERED) {
             return true;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
+use grano_transport::Address;
 use grano_vat::Time;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -12,8 +13,12 @@ use tracing::warn;
 
 use super::WebSockets;
 use super::connection::Connection;
-use crate::env::SystemEnv;
 use crate::stats::Counters;
+
+/// Another worker, which sends datagrams of `size` for this one.
+pub(crate) trait Writer: Send + Sync {
+    fn write(&self, address: Address, bytes: &[u8], size: usize);
+}
 
 /// A connection between two workers.
 pub(crate) struct Travelling {
@@ -34,11 +39,11 @@ impl WebSockets {
         &mut self,
         now: Time,
         remote: SocketAddr,
-        worker: &Arc<SystemEnv>,
+        worker: Arc<dyn Writer>,
     ) -> Option<Travelling> {
         let token = *self.tokens.get(&remote)?;
         self.prove(now, token);
-        self.away.insert(remote, (token, worker.clone()));
+        self.away.insert(remote, (token, worker));
         Some(self.give_up(remote, token))
     }
 
