@@ -1,9 +1,23 @@
 //! What a link has left for later.
 
+use std::collections::VecDeque;
+
 use grano_wire::{Error, ExportId};
 
 use crate::ids::{SessionId, WatchedSet};
 use crate::link::lines::Line;
+
+/// A link's long work, and how far that has got.
+#[derive(Default)]
+pub(crate) struct Chores {
+    pub queue: VecDeque<Chore>,
+    /// Ended sessions that one is winding down.
+    pub winding_down: usize,
+    /// One is doing the link's upkeep.
+    pub is_tidying: bool,
+    /// Where a search for imported promises that nobody holds has got to.
+    pub promise_search: Option<u32>,
+}
 
 /// Work that grows with the data, and so is done in slices.
 pub(crate) enum Chore {

@@ -13,6 +13,20 @@ const BUCKET_SHIFT: u32 = 28;
 const VERIFIED_ROOTS: usize = 32;
 const SPENT_BYTES: usize = 16;
 
+pub struct Certificates {
+    /// Theirs.
+    pub spent: Spent,
+    pub verified: Verified,
+    /// Ours.
+    pub pins: Pins,
+}
+
+impl Certificates {
+    pub fn new(hasher: Hasher) -> Certificates {
+        Certificates { spent: Spent::new(hasher), verified: Verified::default(), pins: Pins::default() }
+    }
+}
+
 /// Certificates that have been redeemed and have yet to expire.
 pub struct Spent {
     buckets: BTreeMap<u64, HashSet<u64, Hasher>>,
@@ -21,7 +35,7 @@ pub struct Spent {
 }
 
 impl Spent {
-    pub fn new(hasher: Hasher) -> Spent {
+    fn new(hasher: Hasher) -> Spent {
         Spent { buckets: BTreeMap::new(), len: 0, hasher }
     }
 

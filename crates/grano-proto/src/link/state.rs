@@ -18,13 +18,13 @@ use crate::link::backlogs::Backlogs;
 use crate::link::breaks::Breaks;
 use crate::link::cadence::Cadence;
 use crate::link::charges::Charges;
-use crate::link::chores::{Chore, Later};
+use crate::link::chores::{Chores, Later};
 use crate::link::departure::{Draining, Leaving};
 use crate::link::errands::Errand;
 use crate::link::flight::Meeting;
 use crate::link::following::Followers;
 use crate::link::gates::Gates;
-use crate::link::gifts::{Pins, Spent, Verified};
+use crate::link::gifts::Certificates;
 use crate::link::idleness::Idleness;
 use crate::link::intake::Intake;
 use crate::link::lease::{Lease, Terms};
@@ -96,6 +96,24 @@ pub enum Arrears {
     CatchUp,
 }
 
+/// When the link is attended to. See `steps::rest`.
+pub struct Ticks {
+    /// The last that was for this link.
+    pub last_own: Time,
+    pub rest: Rest,
+    /// As it was then.
+    pub crowding: Crowding,
+}
+
+/// For whose sake the link is dialled.
+#[derive(Default)]
+pub struct Dial {
+    /// Something on this node has asked for the link, whichever side then dialled.
+    pub is_wanted: bool,
+    /// The link whose certificate made us dial this one, until it has answered.
+    pub sponsor: Option<LinkId>,
+}
+
 /// Its methods are in `steps`, and each runs under the link's lock.
 pub(crate) struct Link<H: Host> {
     pub id: LinkId,
@@ -107,12 +125,9 @@ pub(crate) struct Link<H: Host> {
     pub tray: Arc<Tray<H>>,
     pub charges: Charges,
     pub totals: Stats,
-    /// The time of the node's last tick, and of the last that was for this link.
+    /// The time of the node's last tick.
     pub last_tick: Time,
-    pub ticked_at: Time,
-    pub rest: Rest,
-    /// As it was at its last tick.
-    pub crowding: Crowding,
+    pub ticks: Ticks,
 
     // What the present step has left: for other links, for its worker, and for its own end.
     pub errands: VecDeque<Errand<H>>,
@@ -127,10 +142,7 @@ pub(crate) struct Link<H: Host> {
     pub nonce: u128,
     /// Where the other node may be found, separated by spaces.
     pub hints: Arc<str>,
-    /// Something on this node has asked for the link, whichever side then dialled.
-    pub is_wanted: bool,
-    /// The link whose certificate made us dial this one, until it has answered.
-    pub sponsor: Option<LinkId>,
+    pub dial: Dial,
     pub meeting: Meeting,
     /// One of its nodes has a crowd. See [`Config::eager_links`](crate::Config::eager_links).
     pub is_patient: bool,
@@ -151,7 +163,7 @@ pub(crate) struct Link<H: Host> {
     pub breaks: Breaks,
 
     // Our messages.
-    pub next_number: u64,
+    next_number: u64,
     pub questions: Ring<Question<H>>,
     pub sent: Ring<Sent<H>>,
     /// Its Goodbye has said that none of those started.
@@ -191,8 +203,6 @@ pub(crate) struct Link<H: Host> {
     pub followers: Sorted<ExportId, H::Watcher>,
     pub watched: Watched<H::Watcher>,
     pub sweeps: Sweeps<H::WeakGates>,
-    pub spent: Spent,
-    pub verified: Verified,
 
     // What we hold of theirs.
     pub imports: Imports<SessionSlot>,
@@ -200,18 +210,12 @@ pub(crate) struct Link<H: Host> {
     pub notes: Sorted<ExportId, (KeptNote, Option<Charge>)>,
     pub following: Followers<H::Cap>,
     pub promises: Rows<ExportId, ImportedPromise<H>>,
-    /// Where a search for those that nobody holds has got to.
-    pub promise_search: Option<u32>,
     pub watching: Rows<ExportId, Watch<H>>,
-    pub pins: Pins,
+    pub certificates: Certificates,
     pub gates: Gates<H>,
 
     // Its long work.
-    pub chores: VecDeque<Chore>,
-    /// Ended sessions that a chore is winding down.
-    pub winding_down: usize,
-    /// A chore is doing its upkeep.
-    pub is_tidying: bool,
+    pub chores: Chores,
 
     // Its end.
     pub idleness: Idleness,
@@ -240,9 +244,7 @@ impl<H: Host> Link<H> {
             charges: Charges::new(account),
             totals: Stats::default(),
             last_tick: now,
-            ticked_at: now,
-            rest: None,
-            crowding: Crowding::default(),
+            ticks: Ticks { last_own: now, rest: None, crowding: Crowding::default() },
             errands: VecDeque::default(),
             later: VecDeque::default(),
             lines: VecDeque::default(),
@@ -250,8 +252,7 @@ impl<H: Host> Link<H> {
             remote,
             nonce,
             hints: Arc::default(),
-            is_wanted: false,
-            sponsor: None,
+            dial: Dial::default(),
             meeting: Meeting::default(),
             is_patient: node.asks_patience_of(&remote),
             terms: None,
@@ -293,19 +294,14 @@ impl<H: Host> Link<H> {
             followers: Sorted::default(),
             watched: Watched::new(),
             sweeps: Sweeps::new(),
-            spent: Spent::new(hasher.clone()),
-            verified: Verified::default(),
             imports: Imports::new(hasher.clone()),
             notes: Sorted::default(),
             following: Followers::default(),
             promises: Rows::new(hasher),
-            promise_search: None,
             watching: Rows::new(hasher),
-            pins: Pins::default(),
+            certificates: Certificates::new(hasher.clone()),
             gates: Gates::new(),
-            chores: VecDeque::default(),
-            winding_down: 0,
-            is_tidying: false,
+            chores: Chores::default(),
             idleness: Idleness::new(now),
             leaving: Leaving::default(),
             draining: Draining::default(),
@@ -351,7 +347,7 @@ impl<H: Host> Link<H> {
         let is_told =
             |it: &Ending| it.reported.is_some_and(|at| now - at >= FAREWELL) && it.unreported.is_none();
         self.ending.as_ref().is_some_and(is_told)
-            && self.winding_down == 0
+            && self.chores.winding_down == 0
             && self.mandates.rows.is_empty()
             && self.exports.is_empty()
             && self.gates.kept.is_empty()
@@ -389,6 +385,11 @@ impl<H: Host> Link<H> {
     /// patient link.
     pub fn patience(&self, our_lease: Duration) -> Duration {
         self.heartbeat(our_lease) * if self.is_patient { 15 } else { 9 } / 5
+    }
+
+    #[inline]
+    pub fn next_number(&self) -> u64 {
+        self.next_number
     }
 
     #[inline]

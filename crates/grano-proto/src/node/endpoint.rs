@@ -214,7 +214,7 @@ impl<'a, H: Host> Loan<'a, H> {
     fn new(link: &'a mut Link<H>, host: &'a mut Lent<H>, accounts: &'a mut Lent<Accounts>) -> Self {
         let mut loan = Loan { link, host, accounts };
         loan.exchange();
-        if loan.link.rest.is_some() {
+        if loan.link.ticks.rest.is_some() {
             loan.link.catch_up_on_ticks();
         }
         loan

@@ -116,7 +116,7 @@ impl<H: Host> Endpoint<H> {
         let is_leaving = self.node.closing.has_begun() && !is_spared;
         Ok(self.add_link(node, nonce, |link| {
             link.learn_hints(hints);
-            link.sponsor = sponsor;
+            link.dial.sponsor = sponsor;
             if is_leaving {
                 link.leaving.begin(link.last_tick);
             }

@@ -10,21 +10,21 @@ impl<H: Host> Link<H> {
     #[inline(always)]
     pub(crate) fn end_step(&mut self) -> bool {
         self.settle();
-        if self.rest.is_some() {
+        if self.ticks.rest.is_some() {
             self.review_rest();
         }
         !self.errands.is_empty() || !self.later.is_empty() || self.is_dismantled
     }
 
     pub(crate) fn add_chore(&mut self, chore: Chore) {
-        self.chores.push_back(chore);
+        self.chores.queue.push_back(chore);
         self.later.push_back(Later::Chore);
     }
 
     /// Goes on with the oldest. One that is unfinished goes to the back, and needs another turn.
     pub(crate) fn do_chore(&mut self, slice: &mut Slice) -> Result<(), Unfinished> {
-        let Some(chore) = self.chores.pop_front() else { return Ok(()) };
-        self.work_on(&chore, slice).inspect_err(|_| self.chores.push_back(chore))
+        let Some(chore) = self.chores.queue.pop_front() else { return Ok(()) };
+        self.work_on(&chore, slice).inspect_err(|_| self.chores.queue.push_back(chore))
     }
 
     fn work_on(&mut self, chore: &Chore, slice: &mut Slice) -> Result<(), Unfinished> {

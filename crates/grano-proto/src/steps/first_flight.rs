@@ -119,7 +119,7 @@ impl<H: Host> Link<H> {
     /// The other side has answered for the first time, and has said whether our flight made its link.
     pub(crate) fn land_flight(&mut self, was_taken: bool, now: Time) {
         let was_taken = was_taken && self.log.sealed > 0;
-        if self.sponsor.is_some() {
+        if self.dial.sponsor.is_some() {
             let is_fast = was_taken && !self.log.has_unsealed_hand_off();
             *if is_fast { &mut self.totals.meetings_fast } else { &mut self.totals.meetings_slow } += 1;
         }

@@ -24,7 +24,7 @@ impl<H: Host> Link<H> {
     /// Covers everything that has been written in the lane.
     pub(crate) fn barrier(&self, lane: Lane) -> Barrier {
         if Rule::Barrier.holds() {
-            Barrier { after: self.last_in(lane), number: self.next_number }
+            Barrier { after: self.last_in(lane), number: self.next_number() }
         } else {
             Barrier::OPEN
         }
@@ -85,7 +85,7 @@ impl<H: Host> Link<H> {
         let expiry = latest.plus((now - latest.at).min(heartbeat(terms.lease))) + terms.cert_ttl;
         if Rule::HoldUntilExpiry.holds() {
             self.imports.add_handle(row);
-            self.pins.add(row, now + terms.cert_ttl + drift(terms.cert_ttl));
+            self.certificates.pins.add(row, now + terms.cert_ttl + drift(terms.cert_ttl));
             self.accounts.add(self.sessions[lane.session].peer, Resource::Certificates, 1);
         }
         if self.log.mark_hand_off(barrier.after.batch()) {
@@ -108,7 +108,7 @@ impl<H: Host> Link<H> {
 
     /// Lets go of the imports whose certificates have expired by `now`.
     pub(crate) fn end_pins(&mut self, now: Time, slice: &mut Slice) -> Result<(), Unfinished> {
-        while let Some(row) = self.pins.take_expired(now) {
+        while let Some(row) = self.certificates.pins.take_expired(now) {
             self.accounts.sub(self.sessions[self.imports.session(row)].peer, Resource::Certificates, 1);
             self.imports.drop_handle(row);
             slice.row()?;

@@ -58,13 +58,13 @@ impl<H: Host> Link<H> {
             self.lease.deliver_until = self.host.now().min(self.lease.last_heard + 2 * lease) + lease;
             self.list();
         }
-        if !std::mem::replace(&mut self.is_wanted, true) && self.terms.is_none() {
+        if !std::mem::replace(&mut self.dial.is_wanted, true) && self.terms.is_none() {
             self.announce();
         }
     }
 
     pub(crate) fn end_sponsorship(&mut self) {
-        if let Some(sponsor) = self.sponsor.take() {
+        if let Some(sponsor) = self.dial.sponsor.take() {
             self.node.directory.lock().end_dial(sponsor.key);
         }
     }

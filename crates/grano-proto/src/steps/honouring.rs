@@ -66,7 +66,7 @@ impl<H: Host> Link<H> {
         certificate: &Certificate<'_>,
     ) -> Result<Option<(PublicKey, Digest)>> {
         let request = self.request(claim, certificate)?;
-        match self.verified.unchecked_root(redemption)? {
+        match self.certificates.verified.unchecked_root(redemption)? {
             Some(root) if claim.session.link != self.id.key && Rule::CheckSignature.holds() => {
                 Ok(Some((self.remote, root)))
             }
@@ -81,7 +81,7 @@ impl<H: Host> Link<H> {
         certificate: &Certificate<'_>,
         root: Option<Digest>,
     ) -> Result<()> {
-        root.into_iter().for_each(|root| self.verified.insert(root));
+        root.into_iter().for_each(|root| self.certificates.verified.insert(root));
         // Anything may have changed during the check.
         let claim = claim?;
         self.honour(claim, certificate, self.request(claim, certificate)?)
@@ -124,7 +124,7 @@ impl<H: Host> Link<H> {
         let Certificate { export, barrier, gift, expiry, is_shut, ref crossing, .. } = *certificate;
         self.accounts.admit(self.charges.account(), Resource::LinkRows, 0)?;
         let now = if Rule::ExpiryAtSpending.holds() { self.host.now() } else { self.last_tick };
-        request.redeem(now, || self.spent.spend(gift, expiry)).map_err(keep_back)?;
+        request.redeem(now, || self.certificates.spent.spend(gift, expiry)).map_err(keep_back)?;
         self.totals.certificates_redeemed += 1;
         let (lane, cap) = self.exported_object(export).expect("just found");
         if !is_shut {

@@ -69,8 +69,8 @@ impl<H: Host> Link<H> {
         LinkStatus {
             remote: self.remote,
             is_bound: self.terms.is_some(),
-            is_stranger: !self.is_wanted && self.exports.is_empty() && self.gates.len() == 0,
-            sponsor: self.sponsor,
+            is_stranger: !self.dial.is_wanted && self.exports.is_empty() && self.gates.len() == 0,
+            sponsor: self.dial.sponsor,
             is_closed: !self.is_open(),
             is_fenced: self.is_fenced() && self.mandates.rows.is_empty(),
             urgency: self.cadence.urgency(),
@@ -104,8 +104,8 @@ impl<H: Host> Link<H> {
             questions: self.questions.len(),
             other_entries: self.answers.len()
                 + self.sent.len()
-                + self.pins.len()
-                + self.spent.len()
+                + self.certificates.pins.len()
+                + self.certificates.spent.len()
                 + self.gates.len()
                 + self.parked.len()
                 + self.lanes.len()

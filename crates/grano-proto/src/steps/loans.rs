@@ -40,8 +40,9 @@ impl<H: Host> Link<H> {
         if forward.mandate.is_withdrawn() {
             party = self.move_to_loan(session, forward, true);
         }
+        let below = self.next_number();
         let loan = self.loans.rows.get_mut(&party).expect("it is listed");
-        loan.below = self.next_number;
+        loan.below = below;
         loan.stage = match loan.stage {
             Stage::Open | Stage::Done => Stage::Open,
             Stage::Awaited { .. } => Stage::Awaited { is_stale: true },

@@ -20,7 +20,7 @@ use crate::steps::handshake::new_nonce;
 
 impl<H: Host> Link<H> {
     pub(crate) fn end_of_idleness(&self) -> Time {
-        self.idleness.end(self.node.config.idle_link, self.crowding, self.node.key > self.remote)
+        self.idleness.end(self.node.config.idle_link, self.ticks.crowding, self.node.key > self.remote)
     }
 
     /// A neighbour's link does not make room for strangers.
@@ -28,7 +28,7 @@ impl<H: Host> Link<H> {
         let is_spared = crowding == Crowding::NearlyFull
             && self.is_idle()
             && self.node.directory.lock().room.neighbours.contains(&self.remote);
-        self.crowding = if is_spared { Crowding::Many } else { crowding };
+        self.ticks.crowding = if is_spared { Crowding::Many } else { crowding };
     }
 
     /// Proposes to end a link that has been idle for long enough.

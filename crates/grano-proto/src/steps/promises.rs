@@ -183,12 +183,12 @@ impl<H: Host> Link<H> {
 
     /// Goes on with the search for imported promises that nobody holds.
     pub(crate) fn release_forgotten_promises(&mut self, slice: &mut Slice) -> Result<(), Unfinished> {
-        while let Some(from) = self.promise_search {
+        while let Some(from) = self.chores.promise_search {
             slice.waiter()?;
             let (rows, next) = self.promises.scan(from, 8);
             let forgotten: Vec<_> =
                 rows.filter(|(_, row)| H::is_forgotten(&row.cap)).map(|(id, _)| id).collect();
-            self.promise_search = next;
+            self.chores.promise_search = next;
             for promise in forgotten {
                 self.end_promise(promise, Error::not_delivered("nobody holds the promise"));
             }

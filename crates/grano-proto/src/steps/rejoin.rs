@@ -73,7 +73,8 @@ impl<H: Host> Link<H> {
 
     fn move_charges(&mut self, s: SessionSlot, to: PeerId) {
         let session = &self.sessions[s];
-        let certificates = self.pins.rows().filter(|row| self.imports.session(*row) == s).count();
+        let certificates =
+            self.certificates.pins.rows().filter(|row| self.imports.session(*row) == s).count();
         for (resource, count) in [
             (Resource::Sessions, 1),
             (Resource::Exports, session.exports as usize),

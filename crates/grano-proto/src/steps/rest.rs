@@ -16,7 +16,7 @@ use crate::steps::upkeep::{MANY_RELEASES, MODEST_OUTPUT, MODEST_ROWS, next_secon
 impl<H: Host> Link<H> {
     /// Ticks, unless the link has been listed anew since it was found to be due.
     pub(crate) fn tick_if_listed(&mut self, listed: Rest, crowding: Crowding) {
-        if self.rest != listed {
+        if self.ticks.rest != listed {
             return;
         }
         self.note_crowding(crowding);
@@ -30,8 +30,8 @@ impl<H: Host> Link<H> {
             self.errands.shrink_to_fit();
             self.later.shrink_to_fit();
         }
-        self.rest = self.next_rest();
-        self.node.rota.list(self.id.key, listed, self.rest);
+        self.ticks.rest = self.next_rest();
+        self.node.rota.list(self.id.key, listed, self.ticks.rest);
     }
 
     /// Before a step on a link that rests: does what little the ticks that it has missed would have done.
@@ -47,8 +47,8 @@ impl<H: Host> Link<H> {
     #[inline(never)]
     pub(crate) fn review_rest(&mut self) {
         let rest = self.next_rest();
-        if rest != self.rest && Rule::StepsReviewRest.holds() {
-            self.node.rota.list(self.id.key, std::mem::replace(&mut self.rest, rest), rest);
+        if rest != self.ticks.rest && Rule::StepsReviewRest.holds() {
+            self.node.rota.list(self.id.key, std::mem::replace(&mut self.ticks.rest, rest), rest);
         }
     }
 
@@ -60,8 +60,8 @@ impl<H: Host> Link<H> {
         let gates = &self.gates;
         let times = [
             if self.is_open() { self.deadline_while_open() } else { self.deadline_once_ended() },
-            self.pins.first_expiry().filter(|_| Rule::RestEndsWithPins.holds()),
-            self.spent.first_expiry(),
+            self.certificates.pins.first_expiry().filter(|_| Rule::RestEndsWithPins.holds()),
+            self.certificates.spent.first_expiry(),
             self.sweeps.deadline(),
             gates.holds.term.as_ref().map(H::end_of_term),
             gates.loans.closing.front().map(|it| it.0),
@@ -75,7 +75,7 @@ impl<H: Host> Link<H> {
     /// Whether it has anything that counts ticks, or that waits for what no step tells it of.
     fn needs_every_tick(&self) -> bool {
         self.is_open() && self.has_live_work()
-            || self.is_tidying
+            || self.chores.is_tidying
             || self.is_dismantled
             || self.meeting.flight.is_some()
             || !self.mandates.is_at_rest()
@@ -83,7 +83,7 @@ impl<H: Host> Link<H> {
 
     fn has_live_work(&self) -> bool {
         let has_lazy_output = self.log.has_unsealed() || self.imports.ripe() > 0;
-        let is_worth_a_packet = self.crowding == Crowding::Few || self.imports.ripe() >= MANY_RELEASES;
+        let is_worth_a_packet = self.ticks.crowding == Crowding::Few || self.imports.ripe() >= MANY_RELEASES;
         has_lazy_output && (is_worth_a_packet || !self.cadence.has_waited_enough())
             || self.imports.has_young()
             || self.sessions.has_idle()
@@ -112,7 +112,7 @@ impl<H: Host> Link<H> {
             self.cadence.urgency().is_none().then(|| self.lease.next_heartbeat(period)),
             self.lease.next_question(lease, period).filter(|_| !self.is_patient),
             (self.is_idle() && self.is_at_rest()).then(|| self.end_of_idleness()),
-            (self.promises.len() > 0).then(|| next_second(self.ticked_at)),
+            (self.promises.len() > 0).then(|| next_second(self.ticks.last_own)),
             self.parked.first_barrier().map(|expiry| expiry.max(self.barrier_expiry(self.lease.last_bulk))),
             self.names.next_forgetting(),
             self.notices.warrants.next_end(),
@@ -124,7 +124,7 @@ impl<H: Host> Link<H> {
         let ending = self.ending.as_ref()?;
         match ending.reported {
             None => Some(ending.fence),
-            Some(reported) if self.pins.len() > 0 => Some(reported),
+            Some(reported) if self.certificates.pins.len() > 0 => Some(reported),
             Some(reported) => self.is_over(Time::NEVER).then_some(reported + FAREWELL),
         }
     }
@@ -132,12 +132,12 @@ impl<H: Host> Link<H> {
     /// Gives a link that rests a tick all the same. Returns whether that has changed nothing, as it should.
     pub(crate) fn is_idle_tick(&mut self) -> bool {
         let now = self.host.now();
-        if self.rest.is_none_or(|until| until <= now) {
+        if self.ticks.rest.is_none_or(|until| until <= now) {
             return true;
         }
         let sum_up = |link: &Self| {
             let output = (link.log.open_number(), link.log.open_len(), link.cadence.urgency());
-            let left = (link.errands.len(), link.later.len(), link.lines.len(), link.promise_search);
+            let left = (link.errands.len(), link.later.len(), link.lines.len(), link.chores.promise_search);
             let gates = (link.gates.kept.len(), link.gates.named.len(), link.gates.holds.term.is_some());
             let rows = (link.imposed_bytes(), link.imports.ripe(), link.allowances.len());
             (format!("{:?}", link.stats(now)), link.is_fenced(), output, left, gates, rows)

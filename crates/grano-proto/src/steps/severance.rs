@@ -111,7 +111,7 @@ impl<H: Host> Link<H> {
         if (session.rows > session.exports + session.imports || session.sent > 0)
             && !std::mem::replace(&mut session.is_winding_down, true)
         {
-            self.winding_down += 1;
+            self.chores.winding_down += 1;
             self.sessions.hold(s);
             self.add_chore(Chore::WindDown(self.sessions.id(s)));
         }
@@ -199,7 +199,7 @@ impl<H: Host> Link<H> {
             self.host.resume(self.sessions[s].peer);
         }
         self.sessions[s].is_winding_down = false;
-        self.winding_down -= 1;
+        self.chores.winding_down -= 1;
         self.sessions.let_go(s);
         Ok(())
     }
