@@ -14,6 +14,7 @@ const ROOT_OF_MINUS_ONE: Limbs =
     [1718705420411056, 234908883556509, 2233514472574048, 2117202627021982, 765476049583133];
 
 /// A point that is ready to be added: y - x, y + x and 2dxy. It fills two cache lines.
+#[derive(Clone)]
 #[repr(align(128))]
 pub(crate) struct Addend([Limbs; 3]);
 
@@ -28,10 +29,14 @@ impl Lanes {
         (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma")).then_some(Lanes(()))
     }
 
-    /// The same points. There must be a multiple of 128.
-    pub fn addends(self, points: &[EdwardsPoint]) -> Vec<Addend> {
-        // SAFETY: the processor has the features.
-        unsafe { addends(points) }
+    /// The first `count` multiples of each point in turn.
+    pub fn multiples(self, units: &[[EdwardsPoint; 8]], count: usize) -> Vec<Addend> {
+        let mut addends = vec![NEUTRAL.clone(); 8 * units.len() * count];
+        for (units, rows) in units.iter().zip(addends.chunks_mut(8 * count)) {
+            // SAFETY: the processor has the features.
+            unsafe { write_multiples(units, rows) };
+        }
+        addends
     }
 
     /// Adds up at most 64 points, or subtracts those that come with `true`.
@@ -45,23 +50,32 @@ impl Lanes {
     }
 }
 
-/// The library shows only a point's y. But adding the point (√-1, 0) to it makes that √-1 times its x.
+/// Gives each unit an eighth of the rows.
 #[target_feature(enable = "avx512f,avx512ifma")]
-fn addends(points: &[EdwardsPoint]) -> Vec<Addend> {
-    let quarter = CompressedEdwardsY([0; 32]).decompress().expect("it has order four");
-    let (batches, []) = points.as_chunks::<128>() else { panic!("some points are left over") };
-    let ys = |points| EdwardsPoint::compress_batch::<128>(&points).map(|point| from_bytes(&point.0));
-    let undo_turn = Eight::all(ZERO).minus(Eight::all(ROOT_OF_MINUS_ONE));
-    let mut addends = Vec::with_capacity(points.len());
-    for batch in batches {
-        let (ys, turned) = (ys(*batch), ys(batch.map(|point| point + quarter)));
-        for (y, turned) in ys.as_chunks::<8>().0.iter().zip(turned.as_chunks::<8>().0) {
-            let (x, y) = (Eight::of(turned.each_ref()).times(undo_turn), Eight::of(y.each_ref()));
-            let parts = [y.minus(x), y.plus(x), x.times(y).times(Eight::all(TWICE_D))];
-            addends.extend((0..8).map(|lane| Addend(parts.map(|part| part.lane(lane)))));
+fn write_multiples(units: &[EdwardsPoint; 8], rows: &mut [Addend]) {
+    let (count, mut sums) = (rows.len() / 8, Points::of(units));
+    let (unit, mut product) = (ready_to_add(sums.x, sums.y), Eight::all(ONE));
+    // Each with the product of the earlier z, so that one inverse serves them all.
+    let mut multiples = Vec::with_capacity(count);
+    for _ in 0..count {
+        multiples.push((sums.x, sums.y, sums.z, product));
+        product = product.times(sums.z);
+        sums.add(&unit, &sums.z.plus(sums.z));
+    }
+    let mut inverse = product.inverse();
+    for (index, &(x, y, z, earlier)) in multiples.iter().enumerate().rev() {
+        let own = inverse.times(earlier);
+        inverse = inverse.times(z);
+        let [difference, sum, product] = ready_to_add(x.times(own), y.times(own));
+        for lane in 0..8 {
+            rows[lane * count + index] = Addend([difference.lane(lane), sum.lane(lane), product.lane(lane)]);
         }
     }
-    addends
+}
+
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn ready_to_add(x: Eight, y: Eight) -> [Eight; 3] {
+    [y.minus(x), y.plus(x), x.times(y).times(Eight::all(TWICE_D))]
 }
 
 /// Eight points, whose coordinates are x/z and y/z, and for which xy = tz.
@@ -74,6 +88,18 @@ struct Points {
 }
 
 impl Points {
+    /// With z = 1. The library shows only a point's y, but adding the point (√-1, 0) makes that √-1 times its x.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn of(points: &[EdwardsPoint; 8]) -> Points {
+        let quarter = CompressedEdwardsY([0; 32]).decompress().expect("it has order four");
+        let y_of = |points| {
+            Eight::of(EdwardsPoint::compress_batch::<8>(&points).map(|it| from_bytes(&it.0)).each_ref())
+        };
+        let undo_turn = Eight::all(ZERO).minus(Eight::all(ROOT_OF_MINUS_ONE));
+        let (x, y) = (y_of(points.map(|point| point + quarter)).times(undo_turn), y_of(*points));
+        Points { x, y, z: Eight::all(ONE), t: x.times(y) }
+    }
+
     /// The others are given by y - x, y + x and 2dt, and by twice the product of both z.
     #[inline(never)]
     #[target_feature(enable = "avx512f,avx512ifma")]
@@ -120,6 +146,19 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn multiples_are_those_of_the_library() {
+        let Some(lanes) = Lanes::detect() else { return };
+        let units = [EIGHT_TORSION, EIGHT_TORSION.map(|point| point + ED25519_BASEPOINT_POINT)];
+        for (rows, unit) in lanes.multiples(&units, 128).chunks(128).zip(units.as_flattened()) {
+            for (factor, row) in (1..=128_u8).zip(rows) {
+                // The ninth is added to the first. Only then does its 2dxy count.
+                let terms = [(row, false); 9].into_iter();
+                assert_eq!(lanes.sum(terms), (unit * Scalar::from(factor) * Scalar::from(9_u8)).compress());
+            }
+        }
+    }
+
     /// Few points are drawn from in most rounds, so that sums cancel, double and pass through those of small order.
     #[test]
     fn sums_are_those_of_the_library() {
@@ -134,7 +173,7 @@ mod tests {
         points.extend((8..128).map(|i| {
             ED25519_BASEPOINT_POINT * Scalar::from_bytes_mod_order_wide(&bytes()) + EIGHT_TORSION[i % 8]
         }));
-        let addends = lanes.addends(&points);
+        let addends = lanes.multiples(points.as_chunks().0, 1);
         for round in 0..5000 {
             let (count, choices) = (round % 65, [1, 8, 9, 12, 128, 128][round % 6]);
             let terms = bytes().map(|byte| (usize::from(byte >> 1) % choices, byte & 1 == 1));
