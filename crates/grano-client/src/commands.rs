@@ -13,6 +13,7 @@ use crate::calls::Unsent;
 use crate::client::Client;
 use crate::closing::Closing;
 use crate::hosting::{Alive, Foreign, check_roles};
+use crate::reading::Reader;
 use crate::seam::{Body, Command, Id};
 use crate::tables::Row;
 
@@ -159,6 +160,20 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// Starts a wait for a stream's next items, if that is what `message` asks for. Returns whether it has.
+    fn read(&self, wait: Id, source: Id, message: &Payload) -> Result<bool> {
+        let mut readers = self.readers.lock();
+        let is_free = |it: &&mut Reader| it.wait.and_then(|it| self.tables.with_wait(it, |_| ())).is_none();
+        let Some(reader) = readers.get_mut(&source).filter(is_free) else { return Ok(false) };
+        let Some(("next", arguments)) = message.split_call() else { return Ok(false) };
+        let Ok((seen,)) = rmp_serde::from_slice(arguments) else { return Ok(false) };
+        self.calls.send_all();
+        let Some(items) = reader.next(&self.tables.cap(source)?, message, seen) else { return Ok(false) };
+        reader.wait = Some(wait);
+        self.calls.wait(wait, None, items);
+        Ok(true)
     }
 
     fn wait<T: Data>(&self, wait: Id, work: impl Future<Output = Result<T>> + Send + 'static) {

@@ -12,14 +12,13 @@ use grano_vat::turn::{self, Options};
 use grano_vat::{Cap, Control, Payload, Pushed, Reply, Result};
 use parking_lot::Mutex;
 
-use crate::client::Client;
 use crate::seam::Id;
 
 #[derive(Default)]
 pub struct Reader {
     standing: Arc<Mutex<Option<Standing>>>,
     /// The binding's last wait.
-    wait: Option<Id>,
+    pub wait: Option<Id>,
 }
 
 struct Standing {
@@ -30,25 +29,9 @@ struct Standing {
     seen: u64,
 }
 
-impl Client {
-    /// Starts a wait for a stream's next items, if that is what `message` asks for. Returns whether it has.
-    pub(crate) fn read(&self, wait: Id, source: Id, message: &Payload) -> Result<bool> {
-        let mut readers = self.readers.lock();
-        let is_free = |it: &&mut Reader| it.wait.and_then(|it| self.tables.with_wait(it, |_| ())).is_none();
-        let Some(reader) = readers.get_mut(&source).filter(is_free) else { return Ok(false) };
-        let Some(("next", arguments)) = message.split_call() else { return Ok(false) };
-        let Ok((seen,)) = rmp_serde::from_slice(arguments) else { return Ok(false) };
-        self.calls.send_all();
-        let Some(items) = reader.next(&self.tables.cap(source)?, message, seen) else { return Ok(false) };
-        reader.wait = Some(wait);
-        self.calls.wait(wait, None, items);
-        Ok(true)
-    }
-}
-
 impl Reader {
     /// The answer to `message`, whose count is `seen`. There is none for another reader than that of the standing call.
-    fn next(
+    pub fn next(
         &self,
         source: &Cap,
         message: &Payload,
