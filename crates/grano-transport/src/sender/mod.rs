@@ -490,6 +490,7 @@ impl Sender {
         }
         let cause = pieces.iter().map(Piece::cause).min().filter(|_| !is_probe);
         turn.shared.sent[cause.unwrap_or(PacketCause::Repair) as usize] += 1;
+        crate::log_packets::note(self.header, cause.unwrap_or(PacketCause::Repair), haste, turn.train.len(), &pieces, is_probe);
         if kind != Kind::Express {
             self.outbox.rotate();
         }
@@ -536,6 +537,7 @@ impl Sender {
         let (size, _) = turn.train.finish(&self.key, at_least.max(self.least_size()));
         let cause = if is_tracked { PacketCause::Repair } else { PacketCause::Acknowledgement };
         turn.shared.sent[cause as usize] += 1;
+        crate::log_packets::note(self.header, cause, haste, size, &[], kind == Kind::MtuProbe);
         if is_tracked {
             let (pieces, ack_delay, parity_delay) =
                 (SmallVec::new(), haste.delay().unwrap_or_default(), Duration::ZERO);
@@ -570,6 +572,7 @@ impl Sender {
         turn.train.bytes.extend_from_slice(&sum);
         let (size, _) = self.finish(turn, self.mtu.size);
         turn.shared.sent[PacketCause::Parity as usize] += 1;
+        crate::log_packets::note(self.header, PacketCause::Parity, Haste::Lazy, size, &[], false);
         // Nothing acknowledges parity, so it stays in the window for as long as the datagram before it.
         if let Some(last) = self.flight.last_mut() {
             last.charge += size;
