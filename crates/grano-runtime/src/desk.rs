@@ -102,9 +102,13 @@ impl Gauge {
         if span < SPAN {
             return;
         }
-        let (thread, cpu_time, mut worked) =
-            (thread::current().id(), thread_cpu_time(), span.saturating_sub(self.idle));
-        if let Some((_, before, waited)) = self.thread.filter(|it| it.0 == thread) {
+        let mut worked = span.saturating_sub(self.idle);
+        // CPU time takes a system call, and cannot make a worker that mostly sleeps any less full.
+        let reading =
+            (worked >= span / 4).then(|| (thread::current().id(), thread_cpu_time(), spin::waited()));
+        if let Some(((_, before, waited), (_, cpu_time, _))) =
+            self.thread.zip(reading).filter(|(last, new)| last.0 == new.0)
+        {
             self.has_core = cpu_time - before >= worked.mul_f32(ENOUGH_CPU);
             // One more worker would only lengthen those.
             worked = worked.saturating_sub(spin::waited() - waited);
@@ -112,7 +116,6 @@ impl Gauge {
         let load = worked.div_duration_f32(span) * if self.has_core { 1. } else { ENOUGH_CPU };
         let kept = 0.5_f32.powf(span.div_duration_f32(SPAN));
         desk.load.store((kept * desk.load() + (1. - kept) * load).to_bits(), Relaxed);
-        (self.since, self.idle, self.thread) =
-            (now, Duration::ZERO, Some((thread, cpu_time, spin::waited())));
+        (self.since, self.idle, self.thread) = (now, Duration::ZERO, reading);
     }
 }

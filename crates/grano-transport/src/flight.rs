@@ -38,6 +38,10 @@ pub struct Sent {
 }
 
 impl Sent {
+    pub fn has_parity(&self) -> bool {
+        !self.parity_delay.is_zero()
+    }
+
     fn is_upkeep(&self) -> bool {
         self.pieces.iter().all(|piece| piece.purpose == Purpose::Upkeep)
     }
@@ -126,7 +130,7 @@ impl Flight {
     /// Gives up the pieces that left since `then` with no parity, the latest first, as far as they fit in `room`.
     pub fn recall_uncovered(&mut self, then: Time, mut room: usize) -> SmallVec<[Piece; 1]> {
         let recent = self.sent.iter_mut().rev().take(FEW).take_while(|sent| sent.at >= then);
-        let uncovered = recent.filter(|sent| sent.parity_delay.is_zero());
+        let uncovered = recent.filter(|sent| !sent.has_parity());
         let mut fits = |piece: &mut Piece| {
             let left = room.checked_sub(piece.len()).filter(|_| piece.purpose > Purpose::Upkeep);
             left.map(|left| room = left).is_some()
@@ -153,7 +157,11 @@ impl Flight {
             let start = self.sent.partition_point(|sent| sent.number < first);
             let end = self.sent.partition_point(|sent| sent.number <= last);
             (start..end).rev().for_each(|place| arrived(&self.sent[place]));
-            self.sent.drain(start..end);
+            // Setting up a drain costs more than the one or two datagrams that usually go.
+            match start {
+                0 => (0..end).for_each(|_| drop(self.sent.pop_front())),
+                _ => drop(self.sent.drain(start..end)),
+            }
             if self.lost.is_empty() {
                 continue;
             }

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Haste {
-    /// The link's next echo will do. Either nobody waits for the datagram, or the other end does, and will ask.
+    /// The link's next echo will do. Nobody waits for the datagram, or the other end does and will ask, or it is all
+    /// but sure to arrive.
     Lazy,
     /// No answer will come, and no caller waits.
     Slow,

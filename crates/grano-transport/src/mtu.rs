@@ -11,6 +11,8 @@ const PACKET_SIZES: [usize; 6] = [1500, 9000, 59_000, 1450, 1400, 1340];
 const TRIES: u8 = 3;
 /// Large datagrams that are lost with none arriving after them, before the path is taken to have shrunk.
 const BLACK_HOLE: u8 = 3;
+/// A quiet link sends one probe for this many datagrams that a larger size might have merged.
+const DATAGRAMS_FOR_PROBE: usize = 32;
 const SEARCH_AGAIN: Duration = Duration::from_secs(600);
 
 pub struct Mtu {
@@ -21,6 +23,8 @@ pub struct Mtu {
     too_large: usize,
     tries: u8,
     is_probing: bool,
+    /// The bytes of such datagrams since the last probe.
+    wanted: usize,
     search_again: Time,
     last_large_arrived: u32,
     large_lost: u8,
@@ -34,21 +38,25 @@ impl Mtu {
             too_large: usize::MAX,
             tries: 0,
             is_probing: false,
+            wanted: 0,
             search_again: Time(0),
             last_large_arrived: 0,
             large_lost: 0,
         }
     }
 
-    /// The size of the probe to send now, if any.
-    pub fn next_probe(&mut self, now: Time) -> Option<usize> {
-        if self.is_probing {
+    /// The size of the probe to send now, if any, after a turn whose `bytes` did not fit one datagram.
+    pub fn next_probe(&mut self, now: Time, bytes: usize, is_trickle: bool) -> Option<usize> {
+        self.wanted = self.wanted.saturating_add(bytes);
+        if self.is_probing || is_trickle && self.wanted < DATAGRAMS_FOR_PROBE * self.size {
             return None;
         } else if now >= self.search_again {
             (self.too_large, self.search_again) = (usize::MAX, now + SEARCH_AGAIN);
         }
         let mut sizes = PACKET_SIZES.iter().map(|packet| packet - self.overhead);
-        sizes.find(|&size| self.size < size && size < self.too_large).inspect(|_| self.is_probing = true)
+        let size = sizes.find(|&size| self.size < size && size < self.too_large)?;
+        (self.is_probing, self.wanted) = (true, 0);
+        Some(size)
     }
 
     pub fn probe_ended(&mut self, size: usize, has_arrived: bool) {

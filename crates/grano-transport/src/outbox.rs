@@ -22,6 +22,7 @@ pub struct Piece {
     /// A hand-off waits for it.
     is_urgent: bool,
     pub purpose: Purpose,
+    has_call: bool,
     /// How often it has been lost, and when it was first sent if so.
     pub losses: (u32, Time),
 }
@@ -86,10 +87,10 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, Transmit { number, bytes, purpose }: Transmit) {
+    pub fn push(&mut self, Transmit { number, bytes, purpose, has_call }: Transmit) {
         let is_urgent = purpose == Purpose::HandOff && bytes.len() <= SMALL_BATCH;
         let place = Place { batch: number, version: 0, offset: 0, is_last: true };
-        self.enqueue(Piece { place, bytes, is_urgent, purpose, losses: (0, Time::NEVER) }, 2);
+        self.enqueue(Piece { place, bytes, is_urgent, purpose, has_call, losses: (0, Time::NEVER) }, 2);
     }
 
     pub fn trim(&mut self) {
@@ -104,7 +105,12 @@ impl Outbox {
         self.bytes += piece.bytes.len();
         let queue = &mut self.queues[if piece.is_urgent { 0 } else { queue }];
         // The link waits for the oldest, which must not go to the back each time that it is lost.
-        queue.insert(queue.partition_point(|other| other.order() <= piece.order()), piece);
+        match queue.back() {
+            Some(last) if last.order() > piece.order() => {
+                queue.insert(queue.partition_point(|other| other.order() <= piece.order()), piece)
+            }
+            _ => queue.push_back(piece),
+        }
     }
 
     /// Drops the pieces of the batches up to `last`.
@@ -120,10 +126,22 @@ impl Outbox {
         !self.queues[0].is_empty()
     }
 
-    /// What the next datagram may be for.
+    /// Those that the next datagram may have.
+    fn next_pieces(&self) -> impl Iterator<Item = &Piece> {
+        self.queues
+            .iter()
+            .filter(|queue| !queue.is_empty())
+            .flat_map(|queue| queue.iter().take(PIECES_IN_DATAGRAM))
+    }
+
+    /// What it may be for.
     pub fn purpose(&self) -> Purpose {
-        let first = self.queues.iter().flat_map(|queue| queue.iter().take(PIECES_IN_DATAGRAM));
-        first.map(|piece| piece.purpose).max().unwrap_or_default()
+        self.next_pieces().map(|piece| piece.purpose).max().unwrap_or_default()
+    }
+
+    /// Whether it may draw a reply.
+    pub fn has_call(&self) -> bool {
+        self.next_pieces().any(|piece| piece.has_call)
     }
 
     pub fn has_repairs(&self) -> bool {
@@ -156,7 +174,7 @@ mod tests {
     #[test]
     fn a_batchs_version_is_its_keyed_hash() {
         let (mut outbox, bytes) = (Outbox::default(), Bytes::from(vec![7; 3000]));
-        outbox.push(Transmit { number: 1, bytes: bytes.clone(), purpose: Purpose::Call });
+        outbox.push(Transmit { number: 1, bytes: bytes.clone(), purpose: Purpose::Call, has_call: true });
         let piece = outbox.pop(1000, false, &Secret::new([1; 32]).versions()).unwrap();
         let cipher =
             Cipher::new(blake3::derive_key("grano transport versions", &[1; 32]).first_chunk().unwrap());

@@ -50,13 +50,15 @@ impl Rtt {
         if self.samples == 0 {
             *self = Self::new(Duration::from_nanos(sample));
         }
-        // It takes two samples, so that one datagram that took a short cut does not make all the others look queued.
-        let earlier = self.recent[..self.samples.min(RECENT)].iter().min();
-        let least = earlier.map_or(Duration::MAX, |&earlier| Duration::from_nanos(earlier.max(sample)));
         if now >= self.period_ends {
-            (self.least, self.period_ends) = ([least, self.least[0]], now + PERIOD);
+            (self.least, self.period_ends) = ([Duration::MAX, self.least[0]], now + PERIOD);
         }
-        self.least[0] = self.least[0].min(least);
+        // It takes two samples, so that one datagram that took a short cut does not make all the others look queued.
+        if u128::from(sample) < self.least[0].as_nanos()
+            && let Some(&earlier) = self.recent[..self.samples.min(RECENT)].iter().min()
+        {
+            self.least[0] = self.least[0].min(Duration::from_nanos(earlier.max(sample)));
+        }
         let (smoothed, variation) = (nanos(self.smoothed), nanos(self.variation));
         self.variation = Duration::from_nanos((3 * variation + smoothed.abs_diff(sample)) / 4);
         self.smoothed = Duration::from_nanos((7 * smoothed + sample) / 8);

@@ -28,6 +28,15 @@ const LEAST_RESERVE: i64 = 16;
 const QUEUED_TICKS: u8 = 3;
 /// The other node's own work waits for no credit, so it may overdraw by this much.
 const OVERDRAFT: u64 = 1 << 16;
+/// Credit joins a batch that is going anyway this many times as often as it would leave alone.
+const RIDES_IN_LUMP: u64 = 4;
+
+/// How news of credit would travel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Passage {
+    Alone,
+    InBatch,
+}
 
 /// One tenant's part of the link's waiting messages.
 struct Part {
@@ -96,6 +105,10 @@ pub struct Intake {
     most_told: u64,
     /// When to look again, by [`Self::taken`].
     next_look: u64,
+    /// The same for a batch that is going anyway.
+    next_ride: u64,
+    /// With this many arrivals, the sender has used a quarter of the window that she was last told of.
+    wanted_at: u64,
     queued: (Queued, u8),
 }
 
@@ -125,6 +138,8 @@ impl Intake {
             },
             most_told: 2 * u64::from(FIRST_CREDIT),
             next_look: 0,
+            next_ride: 1,
+            wanted_at: u64::from(FIRST_CREDIT / 4),
             queued: Default::default(),
         }
     }
@@ -226,6 +241,12 @@ impl Intake {
         self.taken() >= self.next_look
     }
 
+    /// The same for a batch that is going anyway. A link that is short of credit gets it often enough.
+    #[inline]
+    pub fn may_ride(&self) -> bool {
+        self.taken() >= self.next_ride && self.wary_ticks == 0 && self.queued.1 == 0
+    }
+
     /// What the host takes from the link in this time, and the short wait that keeps it busy.
     fn work(&self, pace: u64, path: Duration) -> u32 {
         (pace as f32 * (path + SHORT_WAIT).div_duration_f32(TICK)) as u32
@@ -247,23 +268,32 @@ impl Intake {
     }
 
     /// What to tell the sender, if that is worth a frame. `floor` is the link's part of the pool.
-    pub fn news(&mut self, floor: u32, is_full: bool) -> Option<Admission> {
+    pub fn news(&mut self, floor: u32, is_full: bool, passage: Passage) -> Option<Admission> {
         self.floor = floor;
         self.most_loose = if self.wary_ticks > 0 || self.has_slow { 0 } else { floor / 16 };
         let (taken, window) = (self.taken(), self.window());
         let (limit, lump) = (taken + u64::from(window), u64::from(window.div_ceil(4)));
-        self.next_look = taken + lump;
-        let is_short = self.queued.1 > 0;
+        let (is_short, small_lump) = (self.queued.1 > 0, lump.div_ceil(RIDES_IN_LUMP));
+        let has_grown = match passage {
+            Passage::Alone => limit >= self.told.limit + lump && (is_short || self.arrived >= self.wanted_at),
+            Passage::InBatch => limit >= self.told.limit + small_lump,
+        };
+        if passage == Passage::InBatch {
+            self.next_ride = taken + small_lump;
+        }
         let (is_behind, is_full) = (is_short && (self.is_behind || self.has_slow), is_short && is_full);
         // Credit that lies unused is taken back, or a crowd that woke would bring it all at once.
         let is_stale = self.told.limit > limit + u64::from(window);
         let has_changed = (is_behind, is_full) != (self.told.is_behind, self.told.is_full);
-        (limit >= self.told.limit + lump || is_stale || has_changed).then(|| {
+        let news = (has_grown || is_stale || has_changed).then(|| {
+            self.wanted_at = taken + lump;
             let reserve = window.div_ceil(2) + self.slack;
             self.told = Admission { limit, reserve, is_behind, is_full };
             self.most_told = self.most_told.max(limit + 2 * u64::from(reserve));
             self.told
-        })
+        });
+        self.next_look = (taken + lump).min(if self.wanted_at > taken { self.wanted_at } else { u64::MAX });
+        news
     }
 
     /// Adds each slow tenant's next quota to `quotas`. Returns the link's part of the node's backlog, if its sender is out

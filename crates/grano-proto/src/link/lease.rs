@@ -6,7 +6,7 @@ use grano_wire::{Process, Time};
 
 use crate::config::{TICK, drift};
 
-/// For how long a path is distrusted after a late or lost heartbeat.
+/// For how long a path is distrusted once its echoes have been late.
 const WARY_LEASES: u32 = 6;
 
 /// What the other side announced when the link was made.
@@ -57,6 +57,8 @@ pub struct Lease {
     unechoed_since: Option<Time>,
     /// Until then the path is not trusted, since our lease has lately been stale.
     wary_until: Time,
+    /// The end of the last lease that grew stale.
+    last_stale: Option<Time>,
 }
 
 impl Lease {
@@ -160,13 +162,19 @@ impl Lease {
 
     /// Whether our own lease is older than heartbeats explain. At their pace it might not be renewed before the next outage.
     ///
-    /// It is then kept fresher for a while. At the usual age, an outage leaves no time for repairs on a long path.
+    /// If that recurs, or asking does not cure it at once, the lease is kept fresher for a while. At the usual age, an
+    /// outage leaves no time for repairs on a long path. One lost heartbeat on a short path is no such sign.
     pub fn should_ask_for_echo(&mut self, now: Time, lease: Duration, period: Duration) -> bool {
         let is_older_than = |age| self.has_echo && now + lease > self.deliver_until + age;
-        if is_older_than(period * 8 / 5) {
-            self.wary_until = now + lease * WARY_LEASES;
+        let is_stale = is_older_than(period * 8 / 5);
+        if is_stale {
+            let earlier = self.last_stale.replace(self.deliver_until).filter(|&it| it < self.deliver_until);
+            if earlier.is_some_and(|it| self.deliver_until < it + lease) || is_older_than(period * 17 / 10) {
+                self.wary_until = now + lease * WARY_LEASES;
+            }
         }
-        now < self.wary_until && is_older_than(period * 3 / 4) && now >= self.last_batch + period / 5
+        let is_wanted = is_stale || now < self.wary_until && is_older_than(period * 3 / 4);
+        is_wanted && now >= self.last_batch + period / 5
     }
 
     /// When that may next be so, or may change anything.

@@ -9,6 +9,7 @@ use crate::allowance::{Allowance, Claim, Room, not_keeping_up};
 use crate::config::FIRST_CREDIT;
 use crate::host::Host;
 use crate::ids::{Lane, SessionSlot};
+use crate::link::intake::Passage;
 use crate::link::log::Urgency;
 use crate::link::outlet::Class;
 use crate::link::state::Link;
@@ -165,20 +166,30 @@ impl<H: Host> Link<H> {
     #[inline]
     pub(crate) fn offer_credit_if_due(&mut self) {
         if self.intake.is_due() {
-            self.offer_credit();
+            self.offer_credit(Passage::Alone);
+        }
+    }
+
+    /// For a batch that is being sealed. On a quiet link that keeps credit from ever needing a packet.
+    #[inline]
+    pub(crate) fn write_credit(&mut self) {
+        if self.intake.may_ride() {
+            self.offer_credit(Passage::InBatch);
         }
     }
 
     #[inline(never)]
-    fn offer_credit(&mut self) {
+    fn offer_credit(&mut self, passage: Passage) {
         // What is written now may be the start of another link.
         if self.idleness.is_parting() {
             return;
         }
         let (pool, load) = (self.node.config.credit_pool, &self.node.load);
         let floor = (pool / load.links() as u32).max(pool.clamp(1, FIRST_CREDIT));
-        if let Some(admission) = self.intake.news(floor, load.is_full()) {
-            self.tell(&Frame::Admit { admission });
+        let Some(admission) = self.intake.news(floor, load.is_full(), passage) else { return };
+        match passage {
+            Passage::Alone => self.tell(&Frame::Admit { admission }),
+            Passage::InBatch => _ = self.log.write(&Frame::Admit { admission }, false),
         }
     }
 }
@@ -196,7 +207,7 @@ impl<H: Host> Link<H> {
                 let slow = |session| Frame::Slow { session, quota };
                 self.write_about(self.sessions[s].parties, Some(Urgency::Normal), slow);
             }
-            self.offer_credit();
+            self.offer_credit(Passage::Alone);
         }
         if self.outlet.expire_quotas() {
             self.end_congestion();

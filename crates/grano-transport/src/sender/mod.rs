@@ -283,6 +283,9 @@ impl Sender {
                 return self.mtu.probe_ended(sent.size, true);
             }
             self.mtu.arrived(sent.number, sent.size);
+            if sent.has_parity() {
+                shared.pool.covered_arrived();
+            }
             (datagrams, bytes) = (datagrams + 1, bytes + sent.charge);
         });
         self.flight.patience = self.lag.patience();
@@ -364,6 +367,9 @@ impl Sender {
             }
             self.mtu.lost(sent.number, sent.size);
             self.count_loss(now, sent.at, turn.shared);
+            if sent.has_parity() {
+                self.loss.covered_lost(now, &mut turn.shared.pool);
+            }
             for Piece { losses: (count, since), .. } in &mut sent.pieces {
                 (*count, *since) = (*count + 1, sent.at.min(*since));
                 if *count >= OUTAGE {
@@ -405,13 +411,18 @@ impl Sender {
             self.write_parity(turn);
         }
         if bytes > self.mtu.size
-            && let Some(size) = self.mtu.next_probe(now)
+            && let Some(size) = self.mtu.next_probe(now, bytes, self.is_trickle(now))
         {
             turn.train.depart();
             self.notice = Some(Item::Ping);
             self.write_notice(turn, size, Kind::MtuProbe);
         }
         turn.train.depart();
+    }
+
+    /// Whether this turn's few datagrams are all that it has, and meet no queue.
+    fn is_trickle(&self, now: Time) -> bool {
+        self.last_burst < now && !self.has_more && !self.has_backlog() && !self.queue.is_long()
     }
 
     fn write_batches(&mut self, link: &mut impl Link, turn: &mut Turn<'_>) -> usize {

@@ -38,12 +38,17 @@ impl Sender {
             self.proven.0 > 0 && self.flight.has_few() && !is_failing && !self.outbox.has_repairs();
         let is_keeping_up = self.flight.patience.is_zero() && !self.queue.is_long();
         let asks = matches!(purpose, Purpose::Call | Purpose::HandOff);
+        let is_safe = || self.loss.is_unlikely(turn.now, &turn.shared.pool, has_parity);
         match purpose {
             _ if self.congestion.is_half_full() => Haste::Prompt,
             _ if is_failing && purpose > Purpose::Upkeep && is_keeping_up => Haste::Prompt,
             // If it is lost, so is the acknowledgement, and the other end asks again.
             _ if is_quiet && turn.received.is_awaited && purpose != Purpose::Call => Haste::Lazy,
             Purpose::Upkeep if is_quiet => Haste::Lazy,
+            // No reply would carry its acknowledgement, which would hardly ever be news.
+            Purpose::OneWay | Purpose::HandOff if is_quiet && is_safe() && !self.outbox.has_call() => {
+                Haste::Lazy
+            }
             Purpose::OneWay if is_quiet => Haste::Slow,
             _ if asks && is_lossy && !has_parity && !self.queue.is_long() => Haste::Soon,
             Purpose::Call if !self.lag.hold(turn.now).is_zero() && !self.queue.is_long() => Haste::Soon,

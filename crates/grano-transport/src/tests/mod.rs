@@ -7,6 +7,7 @@ mod lifetimes;
 pub mod nodes;
 mod path;
 mod quiet;
+mod upkeep;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;

@@ -42,7 +42,7 @@ impl Env for Clock {
 pub struct Node {
     pub vat: Arc<Vat>,
     pub transport: Transport,
-    peer: Arc<Peer>,
+    pub peer: Arc<Peer>,
     busy_until: Time,
 }
 
@@ -68,7 +68,8 @@ pub struct Nodes {
     travelling: BTreeMap<(Time, u64), (usize, Vec<u8>)>,
     sent: u64,
     random: StdRng,
-    target: Cap,
+    /// The root of the second node's peer.
+    pub target: Cap,
 }
 
 pub fn address(end: usize) -> SocketAddr {
@@ -77,15 +78,15 @@ pub fn address(end: usize) -> SocketAddr {
 
 impl Nodes {
     pub fn new(rate: u64) -> Self {
+        Self::with_config(rate, &Config::default())
+    }
+
+    pub fn with_config(rate: u64, config: &Config) -> Self {
         let clock = Arc::new(Clock { began: Instant::now(), nanos: 1_000_000_000.into(), draws: 0.into() });
         let ends = [0, 1].map(|end: u8| {
             let key = SecretKey::from_seed([end; 32]);
-            let vat = Vat::new(
-                Config::default(),
-                key.clone(),
-                vec![address(end.into()).to_string()],
-                clock.clone(),
-            );
+            let vat =
+                Vat::new(config.clone(), key.clone(), vec![address(end.into()).to_string()], clock.clone());
             let (peer, transport) = (
                 vat.add_peer(SecretKey::from_seed([end + 2; 32])),
                 Transport::new(vat.clone(), &key, [end; 32]),

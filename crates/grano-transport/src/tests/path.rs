@@ -120,7 +120,12 @@ impl Pair {
         let offered = &mut self.ends[end].link.offered;
         offered.push((length, self.now));
         let number = offered.len() as u64;
-        Transmit { number, bytes: content(number, length).into(), purpose }
+        Transmit {
+            number,
+            bytes: content(number, length).into(),
+            purpose,
+            has_call: purpose >= Purpose::Call,
+        }
     }
 
     pub fn offer(&mut self, end: usize, length: usize, is_hand_off: bool) {
@@ -131,6 +136,14 @@ impl Pair {
     pub fn offer_for(&mut self, end: usize, length: usize, purpose: Purpose) -> u64 {
         let number = self.hold(end, length, purpose);
         self.flush(end, purpose == Purpose::HandOff);
+        number
+    }
+
+    /// Offers a hand-off to which no reply will come, and returns its number.
+    pub fn give(&mut self, end: usize, length: usize) -> u64 {
+        let batch @ Transmit { number, .. } = self.batch(end, length, Purpose::HandOff);
+        self.ends[end].link.unsent.push_back(Transmit { has_call: false, ..batch });
+        self.flush(end, true);
         number
     }
 

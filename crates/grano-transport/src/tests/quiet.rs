@@ -94,6 +94,79 @@ fn a_hand_off_takes_along_a_copy_of_the_message_before_it() {
     assert_eq!(pair.delay(0, write), CLEAN.rtt / 2 + ms(5));
 }
 
+/// Gives twenty hand-offs, far apart, and returns the acknowledgements that left alone. The other end has heartbeats.
+fn acknowledgements_of_gifts(pair: &mut Pair) -> u64 {
+    let count = |pair: &Pair| pair.ends[1].shared.sent[PacketCause::Acknowledgement as usize];
+    let before = count(pair);
+    for _ in 0..20 {
+        pair.give(0, 400);
+        pair.run(ms(600));
+        pair.offer_for(1, 50, Purpose::Upkeep);
+        pair.run(ms(100));
+    }
+    count(pair) - before
+}
+
+/// A pair on a lossy path, where parity has not failed for long.
+fn trusting_parity() -> Pair {
+    let mut pair = acquainted();
+    assert_eq!(acknowledgements_of_gifts(&mut pair), 20, "it must first be seen to work");
+    for _ in 0..300 {
+        pair.give(0, 400);
+        pair.run(ms(50));
+    }
+    pair.offer_for(1, 50, Purpose::Upkeep);
+    pair.run(ms(100));
+    pair
+}
+
+#[test]
+fn a_gift_with_a_copy_needs_no_acknowledgement_until_both_are_lost() {
+    let mut pair = trusting_parity();
+    assert_eq!(acknowledgements_of_gifts(&mut pair), 0);
+    let gift = pair.give(0, 400);
+    assert_eq!(pair.intercept().len(), 2);
+    pair.run(ms(2000));
+    assert!(pair.delay(0, gift) < ms(1600));
+    assert_eq!(acknowledgements_of_gifts(&mut pair), 20);
+}
+
+#[test]
+fn a_hand_off_with_a_call_is_repaired_promptly_however_well_parity_has_worked() {
+    let mut pair = trusting_parity();
+    let call = pair.offer_for(0, 400, Purpose::HandOff);
+    pair.intercept();
+    pair.run(ms(2000));
+    assert!(pair.delay(0, call) < 3 * CLEAN.rtt);
+}
+
+#[test]
+fn one_way_messages_need_no_acknowledgement_on_a_path_that_has_proved_clean() {
+    let mut pair = Pair::new(1, CLEAN);
+    let mut packets = |count| {
+        let before = pair.sent;
+        for _ in 0..count {
+            pair.offer_for(0, 200, Purpose::OneWay);
+            pair.run(ms(600));
+            pair.offer_for(1, 50, Purpose::Upkeep);
+            pair.run(ms(100));
+        }
+        pair.sent - before
+    };
+    packets(10);
+    assert_eq!(packets(100), 300);
+    packets(2000);
+    assert_eq!(packets(100), 200);
+}
+
+#[test]
+fn a_few_long_replies_draw_no_probes_for_the_datagram_size() {
+    let mut pair = acquainted();
+    let before = pair.sent;
+    (0..15).for_each(|_| assert_eq!(call(&mut pair, 2000, None), CLEAN.rtt));
+    assert_eq!(pair.sent - before, 15 * 3);
+}
+
 #[test]
 fn silence_from_a_node_that_said_it_was_behind_draws_few_probes_and_no_stall() {
     let [(usual, has_stalled), (patient, has_stalled_anyway)] = [0, 60_000].map(|lag| {
