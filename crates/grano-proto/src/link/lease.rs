@@ -1,5 +1,6 @@
 //! Leases: how long we may deliver, and how long the other side still might.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use grano_wire::{Process, Time};
@@ -59,6 +60,8 @@ pub struct Lease {
     wary_until: Time,
     /// The end of the last lease that grew stale.
     last_stale: Option<Time>,
+    /// The least age at which an echo has come, in nanoseconds. An answer to a prompt makes it the round trip.
+    quickest_echo: Option<NonZeroU64>,
 }
 
 impl Lease {
@@ -142,6 +145,18 @@ impl Lease {
         self.deliver_until = floor.max(echo + lease);
     }
 
+    #[inline]
+    pub fn time_echo(&mut self, echo: Time, now: Time) {
+        let age = NonZeroU64::MIN.saturating_add(now.0.saturating_sub(echo.0));
+        self.quickest_echo = Some(self.quickest_echo.map_or(age, |it| it.min(age)));
+    }
+
+    /// Until when the lease is kept fresher. On a long path it always is, since a repair takes so much of it.
+    fn end_of_wariness(&self, period: Duration) -> Time {
+        let is_long = self.quickest_echo.is_some_and(|it| u128::from(it.get()) * 10 > period.as_nanos());
+        if is_long { Time::NEVER } else { self.wary_until }
+    }
+
     /// The echo for a batch that is sealed `now`. It lets the other side deliver for one more lease.
     pub fn echo(&mut self, now: Time) -> Time {
         (self.last_batch, self.unechoed_since) = (now, None);
@@ -163,7 +178,7 @@ impl Lease {
     /// Whether our own lease is older than heartbeats explain. At their pace it might not be renewed before the next outage.
     ///
     /// If that recurs, or asking does not cure it at once, the lease is kept fresher for a while. At the usual age, an
-    /// outage leaves no time for repairs on a long path. One lost heartbeat on a short path is no such sign.
+    /// outage leaves little time for repairs. One lost heartbeat is no sign of a bad path.
     pub fn should_ask_for_echo(&mut self, now: Time, lease: Duration, period: Duration) -> bool {
         let is_older_than = |age| self.has_echo && now + lease > self.deliver_until + age;
         let is_stale = is_older_than(period * 8 / 5);
@@ -173,7 +188,7 @@ impl Lease {
                 self.wary_until = now + lease * WARY_LEASES;
             }
         }
-        let is_wanted = is_stale || now < self.wary_until && is_older_than(period * 3 / 4);
+        let is_wanted = is_stale || now < self.end_of_wariness(period) && is_older_than(period * 3 / 4);
         is_wanted && now >= self.last_batch + period / 5
     }
 
@@ -182,7 +197,7 @@ impl Lease {
         let at_age = |age| Time((self.deliver_until + age).0.saturating_sub(lease.as_nanos() as u64));
         let if_wary = at_age(period * 3 / 4).max(self.last_batch + period / 5);
         let stale = at_age(period * 8 / 5);
-        self.has_echo.then(|| if if_wary < self.wary_until { if_wary.min(stale) } else { stale })
+        self.has_echo.then(|| if if_wary < self.end_of_wariness(period) { if_wary.min(stale) } else { stale })
     }
 
     /// Whether the other side has gone unusually long without an echo, as after an outage.

@@ -115,6 +115,7 @@ impl<H: Host> Link<H> {
             self.lease.last_bulk = now;
         }
         self.lease.renew(batch.echo, self.node.config.lease);
+        self.lease.time_echo(batch.echo, now);
         self.intake.note_echo(now - batch.echo);
         self.totals.bytes_received += packet.len();
         self.check_lease(now);

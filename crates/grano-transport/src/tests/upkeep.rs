@@ -92,3 +92,19 @@ fn one_lost_heartbeat_does_not_quicken_a_link_but_several_do() {
     assert!((24..=26).contains(&usual) && after_one <= usual + 2, "{usual} and {after_one}");
     assert!(after_three > 40, "{after_three}");
 }
+
+#[test]
+fn a_long_path_keeps_time_in_hand_for_repairs_from_the_start() {
+    for delay in [150, 200, 300] {
+        let mut nodes = Nodes::new(1 << 30);
+        nodes.delay = ms(delay);
+        nodes.wait_for(nodes.call(100));
+        for _ in 0..1500 {
+            nodes.run(ms(10));
+            for end in &nodes.ends {
+                let age = Config::default().lease - end.vat.link_stats()[0].lease_left;
+                assert!(age < ms(2500 + 2 * delay), "{age:?} with {delay} ms each way");
+            }
+        }
+    }
+}
