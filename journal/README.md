@@ -116,6 +116,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A window that ignores random loss, and is still fair](congestion.md)
 - [Packets on quiet links](quiet-links.md)
 - [Cheaper shares, packets and references](cheaper-shares-and-packets.md)
+- [What quiet links' packets are for](packets-by-cause.md)
 - [A lease on a slow path](pulses.md)
 - [When a connection is replaced](stalls-and-new-keys.md)
 - [Datagrams from two copies of a machine](two-copies.md)

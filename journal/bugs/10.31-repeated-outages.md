@@ -14,7 +14,10 @@
 | The same for six leases after it was 4 s old (chosen) | 2, and 0 if links have run for up to 147 s first |
 | The same always | 0, but every idle link would pay |
 
-**Cost.** A quiet link that has had a late or lost heartbeat within a minute, or whose round trip is over 250 ms, asks for an echo every 1.9 s or sooner.
+**Since then** a path whose quickest echo took over 250 ms is kept fresh from the start, and one lost heartbeat on a shorter path [no longer counts](../packets-by-cause.md). Of the expected failure's 5,000 links, 5 still break: seeds 1033, 2278, 2748, 3387 and 4740.
+The old rule was not run again, so no gain is shown. Probing every 250 ms as well has not been tried.
+
+**Cost.** A quiet link that has had an outage or two late echoes within a minute, or whose round trip is over 250 ms, asks for an echo every 1.9 s or sooner.
 
 **Test.** `a_link_that_has_had_trouble_keeps_time_in_hand_for_repairs`.
 

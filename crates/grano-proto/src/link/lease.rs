@@ -177,14 +177,16 @@ impl Lease {
 
     /// Whether our own lease is older than heartbeats explain. At their pace it might not be renewed before the next outage.
     ///
-    /// If that recurs, or asking does not cure it at once, the lease is kept fresher for a while. At the usual age, an
+    /// If that recurs, or shows an outage, the lease is kept fresher for a while. At the usual age, the next
     /// outage leaves little time for repairs. One lost heartbeat is no sign of a bad path.
     pub fn should_ask_for_echo(&mut self, now: Time, lease: Duration, period: Duration) -> bool {
         let is_older_than = |age| self.has_echo && now + lease > self.deliver_until + age;
         let is_stale = is_older_than(period * 8 / 5);
         if is_stale {
             let earlier = self.last_stale.replace(self.deliver_until).filter(|&it| it < self.deliver_until);
-            if earlier.is_some_and(|it| self.deliver_until < it + lease) || is_older_than(period * 17 / 10) {
+            let has_recurred = earlier.is_some_and(|it| self.deliver_until < it + lease);
+            let is_outage = now > self.last_heard + period * 7 / 5 || is_older_than(period * 17 / 10);
+            if has_recurred || is_outage {
                 self.wary_until = now + lease * WARY_LEASES;
             }
         }

@@ -23,7 +23,7 @@ fn breaks(seed: u64) -> bool {
 }
 
 pub fn run() -> Fallible<()> {
-    // About one in 500 breaks, and a change to the transport changes which.
+    // About one in 1,000 breaks, and a change to the transport changes which.
     let broken = (0..5_000).position(breaks);
     check!(broken.is_none(), "one of the first {} quiet links broke", broken.unwrap_or_default() + 1);
     Ok(())
