@@ -1,12 +1,12 @@
 //! Taking packets in, in any order and any number of times.
 
+use std::mem::MaybeUninit;
 use std::ops::ControlFlow;
 
 use grano_wire::{
     Batch, Body, Descriptor, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Record, Result, Target, Time,
     Tree, buffer, clip, decode, each,
 };
-use smallvec::SmallVec;
 
 use crate::accounts::Resource;
 use crate::host::{Hand, Host};
@@ -16,6 +16,7 @@ use crate::link::lanes::INLINE_BYTES;
 use crate::link::lease::Heard;
 use crate::link::log::{SHORTEST_FULL_BATCH, Urgency, hash};
 use crate::link::names::Vouch;
+use crate::link::notices::Dropped;
 use crate::link::state::{Arrears, Link};
 use crate::link::uploads::Download;
 use crate::rules::{Rule, mark};
@@ -282,17 +283,18 @@ impl<H: Host> Link<H> {
         for _ in 0..from {
             Frame::next(&mut rest)?;
         }
-        let mut group = SmallVec::<[Frame<'_>; LOOK_AHEAD]>::new();
+        // Filling it beforehand would cost a lone frame more than reading that does.
+        let mut room = [const { MaybeUninit::uninit() }; LOOK_AHEAD];
         loop {
-            group.clear();
-            while !rest.is_empty() && group.len() < LOOK_AHEAD {
-                group.push(Frame::next(&mut rest)?);
+            let mut count = 0;
+            while !rest.is_empty() && count < LOOK_AHEAD {
+                room[count].write(Frame::Stay).read_over(&mut rest)?;
+                count += 1;
             }
-            if group.is_empty() {
-                return Ok(None);
-            }
-            self.look_ahead(&group);
-            for frame in &group {
+            // SAFETY: so many have just been written.
+            let group @ [_, ..] = (unsafe { room[..count].assume_init_ref() }) else { return Ok(None) };
+            self.look_ahead(group);
+            for frame in group {
                 let is_name = matches!(frame, Frame::Name { .. });
                 if !self.is_open() {
                     return Ok(None);
@@ -331,7 +333,7 @@ impl<H: Host> Link<H> {
     #[inline(always)]
     fn on_frame(&mut self, context: &Context<'_>, frame: &Frame<'_>) -> Result<ControlFlow<()>, Malformed> {
         match *frame {
-            Frame::Call { session, number, after, target, asked, options, content } => {
+            Frame::Call { session, number, after, target, asked, ref options, content } => {
                 let flow =
                     self.on_call(context, Call { session, number, after, target, asked, options }, content)?;
                 if flow.is_continue() && matches!(target, Target::Export(_)) {
@@ -369,8 +371,8 @@ impl<H: Host> Link<H> {
             Frame::Behind { session, object, is_fed } => self.on_behind(parties(session)?, object, is_fed),
             Frame::Chunk { upload, first, bytes } => self.on_chunk(upload, first, bytes)?,
             Frame::Watch { export } => self.on_watch(export),
-            Frame::Gone { session, export, object, fault } => {
-                self.on_gone(parties(session)?, (export, object), &fault.into())
+            Frame::Gone { session, export, object, fault, is_exact } => {
+                self.on_gone(parties(session)?, (export, object), fault.into(), is_exact)
             }
             Frame::Name { name, key, vouch } => {
                 let party = self.names.learn(name, key)?;
@@ -416,7 +418,9 @@ impl<H: Host> Link<H> {
             Frame::ShutGate { hold, number, is_shut } => self.on_shut_gate(hold, is_shut.then_some(number)),
             Frame::GateSent { hold, number, is_done } => self.on_gate_sent(hold, number, is_done),
             Frame::Idle { through } => self.on_idle(through),
-            Frame::Recall { guard, number, drops, is_last } => self.on_recall(guard, number, drops, is_last),
+            Frame::Recall { guard, number, drops, is_last, has_broken } => {
+                self.on_recall(guard, number, Dropped::of(drops, has_broken), is_last)
+            }
             Frame::Warrant { guard, until } => self.on_warrant(guard, until),
             Frame::Recalled { guard, number } => self.on_recalled(guard, number),
             Frame::Heard { question } => self.on_heard(question),
