@@ -52,11 +52,11 @@ Each row is a test on virtual time.
 
 | Change | Before | After | Its cost |
 |---|---|---|---|
-| Credit joins any batch once a sixteenth is used. The first Admit waits for one too. | CREDIT_BEFORE packets for 400 messages | 0 | An Admit's 8 bytes, four times as often |
+| Credit joins any batch once a sixteenth is used. The first Admit waits for one too. | A packet for each 16 messages | 0 | An Admit's 8 bytes, four times as often |
 | A hand-off with no call, whose copy has been seen to work, is acknowledged by the next echo. | 20 acknowledgements for 20 | 0 | If both are lost it takes 1.5 s, and not 0.1. |
 | So is a one-way message on a path that has proved clean. | 3 packets, with a heartbeat | 2 | The same |
-| One lost heartbeat no longer quickens a link for a minute. | HB_BEFORE packets in 30 s | 27, where 26 is usual | None on a short path. A long one is now [always kept fresh](bugs/10.31-repeated-outages.md). |
-| A link with only a few datagrams at a time probes for a larger size once in 32. | MTU_BEFORE datagrams for 15 replies of 2 kB | 45 | A message of 1.2 to 1.4 kB takes two datagrams for longer. |
+| One lost heartbeat no longer quickens a link for a minute. | 63 packets in 30 s | 27, where 26 is usual | None on a short path. A long one is now [always kept fresh](bugs/10.31-repeated-outages.md). |
+| A link with only a few datagrams at a time probes for a larger size once in 32. | Four probes after the first long reply | None for 15 replies of 2 kB | A message of 1.2 to 1.4 kB takes two datagrams for longer. |
 
 **Trusting a copy needs evidence,** since a burst takes both. A memory of 30 s would not do: a node with few shares forgets each failure before the next, and would be late for all of them.
 So a node counts. It trusts parity after 256 such datagrams in a row have needed no repair. If a part f fails, the part that is late is f·e^(−256f), which is never over one in 700.
@@ -71,10 +71,13 @@ A node of `quiet-links` sends five hand-offs a second, so most never get there i
 | In turn, seed 53610 | 4,253; 4,262 | 3.9; **17.9** |
 | 53611 | 4,221; 4,233 | 11.9; **23.3** |
 | 53612 | 4,260; 4,248 | 3.1; **5.6** |
-PAIRS
+| Both at once, seed 53620 | 4,230; 4,198 | 4.2; 3.6 |
+| 53621 | 4,231; 4,206 | 3.0; 3.0 |
+| 53622 | 4,252; 4,239 | 2.6; 2.6 |
 | For 100 s on four busy cores, seed 53603 | 4,312; 4,274 | 118; 96 |
 
-VERDICT
+That is 0.995 of the packets. All three pairs in turn had a worse p99, but their slow shares came in clumps, on unrelated nodes, as when the machine stalls. With both builds at once, so that a stall hits both, there is no difference.
+A call's p99 is 54 or 91 ms with either build, by whether over 1% lost a packet on a long path. One call of the new build took 1.46 s, and none of the old took over 0.35 on those ten cores. That was not traced.
 
 At 500 machines we expect about 5% fewer: 13,000 for credit and 14,000 for first steps, of 544,000. That is worked out, and not measured.
 
