@@ -43,7 +43,7 @@ pub struct Args {
 /// The file in the shared folder from which the run's keys are derived.
 pub const SECRET_FILE: &str = "secret";
 
-/// Runs until the supervisor kills it. Its standard input is the file of its records.
+/// Runs until the supervisor kills or stops it. Its standard input is the file of its records.
 pub fn run(args: Args) -> Result<()> {
     let plan = &*Box::leak(Box::new(Plan::new(args.workload.read()?, 0)?));
     let file = File::from(std::os::fd::AsFd::as_fd(&std::io::stdin()).try_clone_to_owned()?);
@@ -160,6 +160,8 @@ pub async fn load_and_drain(run: &'static Run) {
     for dear in run.plan.workload.dear_packets.iter().filter(|dear| dear.node == run.index) {
         grano::internals::set_packet_cost(&run.node, Duration::from_micros(dear.micros.into()));
     }
+    run.must("waiting for SIGTERM", run.stop_at_signal());
+    run.schedule_moves();
     run.begin_load();
     run.generate().await;
     run.drain().await;

@@ -73,6 +73,13 @@ impl App {
         self.change(|kinds| kinds.choose(kind, "having its references follow", |it| it.follows))
     }
 
+    /// Has them [break](grano::NodeBuilder::breaks_at_moves) instead.
+    pub fn breaks_at_moves(self, kind: &str) -> Self {
+        self.change(|kinds| {
+            kinds.choose(kind, "having its references break at moves", |it| it.breaks_at_moves)
+        })
+    }
+
     /// [Shows](grano::NodeBuilder::show_holders) who holds a kind's tickets to the tenants whose objects it keeps.
     pub fn show_holders(self, kind: &str) -> Self {
         self.change(|kinds| kinds.choose(kind, "showing its holders", |it| it.show_holders))

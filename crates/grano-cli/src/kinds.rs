@@ -26,6 +26,7 @@ pub(crate) struct Kind {
     pub allow_saved_refs: Choice,
     pub show_holders: Choice,
     pub follows: Choice,
+    pub breaks_at_moves: Choice,
     /// What the program has said of it.
     chosen: Vec<Choice>,
     mint: fn(&Peer, &str) -> Mint,
@@ -49,6 +50,7 @@ impl Kind {
             allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
             show_holders: NodeBuilder::show_holders::<T::Interface>,
             follows: NodeBuilder::follows::<T::Interface>,
+            breaks_at_moves: NodeBuilder::breaks_at_moves::<T::Interface>,
             chosen: Vec::new(),
             mint: Peer::mint::<T::Interface>,
             grants: grants::<T>,
@@ -85,6 +87,7 @@ impl Kind {
             allow_saved_refs: NodeBuilder::allow_saved_refs::<T::Interface>,
             show_holders: NodeBuilder::show_holders::<T::Interface>,
             follows: NodeBuilder::follows::<T::Interface>,
+            breaks_at_moves: NodeBuilder::breaks_at_moves::<T::Interface>,
             chosen: Vec::new(),
             mint: Peer::mint::<T::Interface>,
             grants: grants::<T>,

@@ -68,6 +68,7 @@ impl Interface {
         let marker = quote!(::core::marker::PhantomData<fn() -> ::std::boxed::Box<#ty>>);
         let (calls, sends) = (methods().map(call), methods().map(send));
         let (name, descriptions) = (name.to_string(), methods().map(description));
+        let takes_references = methods().map(takes_references);
         quote! {
             #[repr(transparent)]
             pub struct #client #params (::grano::glue::Target, #marker) #bounds;
@@ -112,6 +113,13 @@ impl Interface {
 
                 fn poster(to: ::grano::glue::Addressee) -> Self::Poster {
                     #poster(to, ::core::marker::PhantomData)
+                }
+
+                fn takes_references() -> bool {
+                    #[allow(unused_imports)]
+                    use ::grano::glue::data::shape::NotData as _;
+                    #(#takes_references)*
+                    false
                 }
 
                 fn description() -> ::grano::Description {
@@ -171,6 +179,19 @@ fn argument(Param { ident, ty, is_serde, .. }: &Param) -> (TokenStream, TokenStr
     }
     let sent_as = if types::is_bytes(ty) { parse_quote!(::grano::Bytes) } else { owned };
     (quote!(#ident: impl ::grano::Arg<#sent_as>), quote!(.arg::<#sent_as>(&#ident)))
+}
+
+/// A statement that returns true if one of its arguments can hold a reference.
+fn takes_references(Method { cfg, params, .. }: &Method) -> TokenStream {
+    let types = params.iter().filter(|param| !param.is_serde).map(|param| types::owned(&param.ty));
+    quote! {
+        #(#cfg)*
+        {
+            #(if ::grano::glue::data::shape::Held::<#types>(::core::marker::PhantomData).shape().may_hold_references() {
+                return true;
+            })*
+        }
+    }
 }
 
 fn description(method: &Method) -> TokenStream {

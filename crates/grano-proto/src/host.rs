@@ -169,8 +169,6 @@ pub trait Host: Gatekeeper + Sized {
     /// The session's other peer must catch up for a stop or a move. Refuse one-way messages on its answers, or
     /// `on_any` promise of the session's own peer.
     fn refuse_promised_sends(&mut self, session: &Self::Session, until: Time, on_any: bool);
-    /// Whether a move wants no new one-way messages on promises, other nodes' included.
-    fn is_forcing_lull(&self) -> bool;
     /// Whether the session accepts no new one-way messages. The host refuses those that the endpoint would not see yet.
     fn set_shut(&mut self, session: &Self::Session, is_shut: bool);
 
@@ -222,7 +220,8 @@ pub trait Host: Gatekeeper + Sized {
     fn is_too_late_for(&self, object: &Self::Cap, may_overtake: bool) -> bool;
 
     /// For an import that follows, if its session is shut: a promise for it, once its host has moved or has stayed.
-    fn put_off(&mut self, import: &Self::Cap) -> Option<Described<Self>>;
+    /// The session of a `neighbour` is present if it is going to another peer of that host's node.
+    fn put_off(&mut self, import: &Self::Cap, neighbour: Option<&Self::Session>) -> Option<Described<Self>>;
 
     /// Whether this is such a promise, or a successor.
     fn awaits_move(promise: &Self::Cap) -> bool;

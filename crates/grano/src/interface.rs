@@ -38,6 +38,12 @@ pub trait Interface {
     #[doc(hidden)]
     fn poster(to: Addressee) -> Self::Poster;
 
+    /// Whether any method takes a reference or a stream.
+    #[doc(hidden)]
+    fn takes_references() -> bool {
+        true
+    }
+
     /// The methods as they were compiled into this program.
     fn description() -> Description;
 }

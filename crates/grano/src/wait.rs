@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use grano_vat::{Drain, Progress};
 use tokio::time::{Instant, sleep};
 
+const SHORTEST_REST: Duration = Duration::from_millis(1);
 /// How many times as long as a look took it rests afterwards.
 const REST: u32 = 9;
 /// A look may only have lost its core, and a hold has seconds.
@@ -11,13 +13,30 @@ const LONGEST_REST: Duration = Duration::from_millis(250);
 
 /// A look can hold every worker up, and takes longer under the backlog that this causes. So most of the time is
 /// theirs, and a long wait looks less often.
+#[cfg(any(test, feature = "ledger"))]
 pub(crate) async fn until(mut holds: impl FnMut() -> bool) {
     let began = Instant::now();
     let mut look = began;
     while !holds() {
-        let least = (began.elapsed() / 100).clamp(Duration::from_millis(1), Duration::from_millis(10));
-        sleep((REST * look.elapsed()).clamp(least, LONGEST_REST)).await;
+        sleep(rest_after(look, began)).await;
         look = Instant::now();
+    }
+}
+
+fn rest_after(look: Instant, began: Instant) -> Duration {
+    let least = (began.elapsed() / 100).clamp(SHORTEST_REST, Duration::from_millis(10));
+    (REST * look.elapsed()).clamp(least, LONGEST_REST)
+}
+
+/// Polls a drain until it is over, or `is_called_off`.
+pub(crate) async fn finish(drain: &mut Drain, mut is_called_off: impl FnMut(&Drain) -> bool) -> Progress {
+    let began = Instant::now();
+    loop {
+        let (look, progress) = (Instant::now(), drain.poll());
+        if progress != Progress::Working || is_called_off(drain) {
+            return progress;
+        }
+        sleep(if drain.is_slicing() { SHORTEST_REST } else { rest_after(look, began) }).await;
     }
 }
 

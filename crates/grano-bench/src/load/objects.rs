@@ -9,6 +9,7 @@ use serde_json::json;
 use super::diaries::{Diary, mint_diary};
 use super::drills::Dummy;
 use super::padded::Padded;
+use super::pages::{Page, Reviewer, saved};
 use super::shares::Gift;
 use super::{Plant, Run, run};
 use crate::check::{Claim, ClaimKind, Count, Kind, ObjectId, Operation, Promise, Stamp};
@@ -72,6 +73,10 @@ pub fn register_objects(builder: NodeBuilder) -> NodeBuilder {
     let unreadable = |error: &dyn std::fmt::Display| Error::failed(format!("not a bench key: {error}"));
     builder
         .saved::<Diary>()
+        .saved::<Page>()
+        .saved::<Reviewer>()
+        // It takes a reference, but keeps none.
+        .follows::<Reviewer>()
         .restore(move |key: &str| Ok(Desk { peer: key.parse().map_err(|error| unreadable(&error))? }))
         .restore(move |key: &str| Ok(Thing::restored(key.parse().map_err(|error| unreadable(&error))?)))
 }
@@ -297,6 +302,16 @@ impl Desk {
 
     pub fn diary(&self) -> Reply<Ticket> {
         Reply::later(mint_diary(host()))
+    }
+
+    pub fn page(&self, key: String) -> Reply<Ref<Page>> {
+        let host = host();
+        Reply::later(async move { saved::<Page>(&host, &key).await })
+    }
+
+    pub fn reviewer(&self, key: String) -> Reply<Ref<Reviewer>> {
+        let host = host();
+        Reply::later(async move { saved::<Reviewer>(&host, &key).await })
     }
 
     pub fn dummy(&self) -> Ref<Dummy> {

@@ -35,6 +35,8 @@ pub enum Plant {
     FalseInvalid,
     /// A save is acknowledged, but not made.
     LostSave,
+    /// One in 200 writes to a page is lost.
+    LostPageWrite,
     /// Nodes start at different times, and one in 200 steps of setup is refused. That breaks no promise.
     RoughSetup,
     /// Word of restarts comes long after the references that they broke were replaced. That breaks nothing.

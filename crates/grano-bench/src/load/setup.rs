@@ -36,7 +36,7 @@ impl Run {
     }
 
     /// Repeats a step that fails, as it does while other nodes have yet to start.
-    async fn patiently<T, F: Future<Output = grano::Result<T>>>(
+    pub(super) async fn patiently<T, F: Future<Output = grano::Result<T>>>(
         &self,
         step: impl Fn() -> F,
     ) -> grano::Result<T> {
@@ -98,6 +98,7 @@ impl Run {
             .await
             .context("minting the initial tokens")?;
 
+        self.fetch_pages().await.context("making the saved objects")?;
         self.tend_desks();
         self.measure_round_trips().await.context("measuring round trips")
     }
@@ -157,6 +158,7 @@ impl Run {
         self.relist_tokens().context("reading the token lists")?;
         self.start_peers().await?;
         self.harness.announce_restart();
+        self.spawn(async move { self.must("fetching the saved objects", self.fetch_pages().await) });
         self.tend_desks();
         for tenant in self.residents() {
             self.schedule_rebuild(tenant).await;
@@ -172,6 +174,7 @@ impl Run {
             .for_each(|node| self.note_link(node));
         self.start_diaries();
         self.start_drills();
+        self.start_pages();
         let workload = &self.plan.workload;
         for slow in workload.slow_peers.iter().filter(|slow| workload.node_of(slow.peer) == self.index) {
             let (peer, start) = (self.tenant(slow.peer).peer(), from_seconds(slow.at_s));

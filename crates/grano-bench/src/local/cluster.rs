@@ -177,6 +177,10 @@ impl<'a> Cluster<'a> {
         self.signal(node, Signal::KILL, State::Killed)
     }
 
+    pub fn terminate(&mut self, node: usize) -> Result<()> {
+        self.signal(node, Signal::TERM, State::Killed)
+    }
+
     pub fn pause(&mut self, node: usize) -> Result<()> {
         self.signal(node, Signal::STOP, State::Paused)
     }

@@ -14,7 +14,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.trace.iter().try_for_each(|trace| trace.fmt(f))?;
         writeln!(f, "{:<12}{:>12}{:>10}{:>10}{:>10}{:>10}", "ms", "count", "p50", "p99", "p99.9", "max")?;
-        let spreads: [(&str, &Spread); 11] = [
+        let spreads: [(&str, &Spread); 14] = [
             ("share", &self.share_ms),
             ("excess", &self.excess_ms.all),
             ("  warm", &self.excess_ms.warm),
@@ -26,6 +26,9 @@ impl Display for Report {
             ("mint", &self.mint_ms),
             ("open", &self.open_ms),
             ("revoke", &self.revoke_ms),
+            ("saved call", &self.saved.call_ms),
+            ("saved share", &self.saved.share_ms),
+            ("  paused", &self.saved.paused_ms),
         ];
         for (name, spread) in spreads.into_iter().filter(|(_, spread)| spread.count > 0) {
             let [p50, p99, p999, max] = [spread.p50, spread.p99, spread.p999, spread.max].map(figure);
@@ -108,6 +111,13 @@ impl Display for Report {
             "bystanders  {} errors beside {} deliveries in all, {} broken references",
             self.bystander_errors, checked.deliveries, self.bystander_broken_refs
         )?;
+        if self.saved.call_ms.count > 0 {
+            writeln!(
+                f,
+                "saved       {} errors, {} broken references",
+                self.saved.errors, self.saved.broken_refs
+            )?;
+        }
         list(f, &self.first_bystander_errors)?;
         let verdict = |(promise, &count): (&String, &u64)| match count {
             0 => format!("{promise} kept"),

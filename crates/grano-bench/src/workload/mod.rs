@@ -22,7 +22,9 @@ pub struct Workload {
     pub duration_s: u32,
     pub peers: u32,
     pub nodes: usize,
+    /// This, `msg_rate` and `share_rate` leave out the part that is `saved`.
     pub objects: u64,
+    pub saved: Saved,
     pub tenant_skew: f64,
     pub community: Community,
     pub contacts: u32,
@@ -47,6 +49,14 @@ pub struct Workload {
     pub dear_packets: Vec<DearPackets>,
     pub network: Spec,
     pub faults: Vec<Fault>,
+}
+
+/// The part of the load that goes to saved objects.
+#[derive(Clone, Copy, Debug)]
+pub struct Saved {
+    pub objects: u64,
+    pub msg_rate: f64,
+    pub share_rate: f64,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -151,11 +161,23 @@ pub enum FaultKind {
     Mute,
     Restore,
     Wipe,
+    Restart,
+    Move,
 }
 
 impl FaultKind {
+    /// Whether the node's process ends.
     pub fn kills(self) -> bool {
-        matches!(self, Self::Kill | Self::Restore | Self::Wipe)
+        matches!(self, Self::Kill | Self::Restore | Self::Wipe | Self::Restart)
+    }
+
+    /// Whether it does no work meanwhile.
+    pub fn stops(self) -> bool {
+        self.kills() || self == Self::Pause
+    }
+
+    pub fn is_planned(self) -> bool {
+        matches!(self, Self::Restart | Self::Move)
     }
 
     pub fn cuts(self) -> bool {
@@ -170,7 +192,7 @@ impl Fault {
 
     /// Whether, on its own, it is meant to break nothing.
     pub fn is_brief(&self) -> bool {
-        !self.kind.kills() && self.for_s <= BRIEF_S
+        (self.kind.cuts() || self.kind == FaultKind::Pause) && self.for_s <= BRIEF_S
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::DeserializeOwned;
 
-use super::{Community, Fault, FaultKind, HotNodes, LifetimeRow, MessageRow, Reshare, Workload};
+use super::{Community, Fault, FaultKind, HotNodes, LifetimeRow, MessageRow, Reshare, Saved, Workload};
 use crate::conditions::Spec;
 
 /// The keys not yet read.
@@ -81,21 +81,29 @@ impl Workload {
         let steady_state = LifetimeRow { weight: 1.0, mean_s: objects.max(1) as f64 / share_rate };
         let (nodes, faults) = (keys.or("nodes", 10)?, keys.or("faults", vec![])?);
         let network = keys.network(nodes, &faults)?;
+        let (part, msg_rate): (f64, f64) = (keys.or("saved_part", 0.0)?, keys.required("msg_rate")?);
+        ensure!((0.0..1.0).contains(&part), "`saved_part` must be at least 0, and less than 1");
+        let saved = Saved {
+            objects: (objects as f64 * part) as u64,
+            msg_rate: msg_rate * part,
+            share_rate: share_rate * part,
+        };
         let workload = Self {
             source,
             seed: network.seed,
             duration_s: keys.or("duration_s", 60)?,
             peers: keys.required("peers")?,
             nodes,
-            objects,
+            objects: objects - saved.objects,
+            saved,
             tenant_skew: keys.or("tenant_skew", 0.0)?,
             community: keys.or("community", Community { size: 1, locality: 0.0 })?,
             contacts: keys.or("contacts", 100)?,
             hot_objects: keys.or("hot_objects", Default::default())?,
             hot_nodes: keys.optional("hot_nodes")?,
-            msg_rate: keys.required("msg_rate")?,
+            msg_rate: msg_rate * (1.0 - part),
             msg_mix: keys.or("msg_mix", vec![small_calls])?,
-            share_rate,
+            share_rate: share_rate * (1.0 - part),
             give_away_prob: keys.or("give_away_prob", 0.0)?,
             write_first_prob: keys.or("write_first_prob", 0.0)?,
             narrow_prob: keys.or("narrow_prob", 0.0)?,
@@ -226,6 +234,15 @@ impl Workload {
             ensure!(aged, "`faults` takes an age above 0 only for `restore`");
             ensure!(fault.age_s <= fault.at_s, "`faults` restores a copy from before the load phase");
             // One process cannot be stopped twice at once. Cuts may overlap anything.
+            ensure!(
+                self.saved.objects == 0 || fault.kind.is_planned() || fault.is_brief(),
+                "`saved_part` excuses no break, so `faults` may have only `restart`, `move` and brief outages"
+            );
+            let is_movable = self.nodes >= 3 && self.is_in_load(fault.end_s());
+            ensure!(
+                fault.kind != FaultKind::Move || is_movable,
+                "`faults` needs three nodes for a `move`, which must end within the load phase"
+            );
             let clashes = |other: &Fault| {
                 !(fault.kind.cuts() || other.kind.cuts())
                     && other.nodes.iter().any(|node| fault.nodes.contains(node))

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{BRIEF_S, Fault, Workload};
+use super::{BRIEF_S, Fault, FaultKind, Workload};
 use crate::clock::{Nanos, SECOND, from_seconds};
 
 /// A peer stays affected for this long after its fault or slow interval ends.
@@ -77,7 +77,7 @@ impl Schedule {
                 schedule.lost_keepers.push(node);
             }
             schedule.outages.push(outages);
-            let stops = faults_on(node).map(|(_, fault)| fault).filter(|fault| !fault.kind.cuts());
+            let stops = faults_on(node).map(|(_, fault)| fault).filter(|fault| fault.kind.stops());
             let kills = stops.clone().filter(|fault| fault.kind.kills());
             schedule.stops.push(stops.map(|fault| span(fault.at_s, fault.end_s())).collect());
             schedule.kills.push(kills.map(|fault| from_seconds(fault.at_s) - slack).collect());
@@ -202,7 +202,9 @@ fn both_away(a: &Fault, b: &Fault) -> Option<Range<f64>> {
     let (start, first_back) = (a.at_s.max(b.at_s), if a.end_s() < b.end_s() { a } else { b });
     // A restarted keeper may not vote until it has heard from the other one.
     let end = if first_back.kind.kills() { a.end_s().max(b.end_s()) } else { first_back.end_s() };
-    (start <= first_back.end_s()).then_some(start..end)
+    // One that has been drained still votes.
+    (start <= first_back.end_s() && a.kind != FaultKind::Move && b.kind != FaultKind::Move)
+        .then_some(start..end)
 }
 
 impl Workload {

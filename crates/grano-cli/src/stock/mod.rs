@@ -22,9 +22,10 @@ pub(crate) fn register(app: App) -> App {
         .restored("folder", Folder::restore)
         .saved::<Bot>("bot")
         .facet_of::<Reader, Document>()
-        .facet_of::<Folder, Share>();
-    // None `follows`, which would spare its holders a break at each restart. A stop of the whole cluster would then lose
-    // one-way messages. Turn it on for documents and shares once that is mended: see journal/following.md.
+        .facet_of::<Folder, Share>()
+        // A bot keeps a document in memory, and a reader and a folder forward.
+        .follows("document")
+        .follows("share");
     ["document", "reader", "share", "folder", "bot"].into_iter().fold(app, App::allow_saved_refs)
 }
 

@@ -8,8 +8,6 @@ mod slow_path;
 mod stage;
 
 mod cases {
-    pub mod busy_facet_blocks_move;
-    pub mod cluster_stop_loses_sends;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
     pub mod empty_objects_fill_memory;
@@ -20,7 +18,6 @@ mod cases {
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod lost_post_is_not_listed;
-    pub mod move_refuses_bystander;
     pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
@@ -38,8 +35,6 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
-        "cluster_stop_loses_sends" => finish(virtual_time()?, cluster_stop_loses_sends::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
@@ -50,7 +45,6 @@ fn main() -> Fallible<()> {
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
         "lost_post_is_not_listed" => finish(virtual_time()?, lost_post_is_not_listed::run()),
-        "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())
         }

@@ -29,6 +29,8 @@ pub struct Asking {
     pub is_revoked: bool,
     /// For how long the sender has owed something, and nothing here has been in its way.
     pub waited: Duration,
+    /// The same, since her last one-way message came, whatever she says that she is waiting for.
+    pub idle: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

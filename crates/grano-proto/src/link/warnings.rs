@@ -6,10 +6,10 @@ use std::time::Duration;
 use grano_wire::{ObjectId, Time};
 
 use crate::effort::Sorted;
-use crate::ids::{Lane, SessionId, SessionSlot};
+use crate::ids::{Lane, SessionSlot};
 
 /// How long a warning stands. It only helps a drain to end: no cut relies on one.
-pub const STANDS: Duration = Duration::from_millis(200);
+const STANDS: Duration = Duration::from_millis(200);
 /// How long it is kept in mind that an object is behind one of this node's gates. A move asks after a second.
 const KNOWN: Duration = Duration::from_secs(3);
 /// A host can make up any number of objects.
@@ -42,8 +42,6 @@ pub struct Warnings {
     sessions: Sorted<SessionSlot, Warning>,
     /// Lanes that their host has said are behind one of our gates.
     gated: Sorted<Lane, Gated>,
-    /// Sessions that have piped one-way messages while this node was forcing a lull.
-    pub lulled: BTreeSet<SessionId>,
     /// What we have told the other side since the last tick.
     pub given: BTreeSet<(SessionSlot, Option<ObjectId>)>,
 }
@@ -83,7 +81,7 @@ impl Warnings {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.sessions.is_empty() && self.gated.is_empty() && self.lulled.is_empty() && self.given.is_empty()
+        self.sessions.is_empty() && self.gated.is_empty() && self.given.is_empty()
     }
 
     /// Call it every tick. Returns the sessions in which a warning has ended.

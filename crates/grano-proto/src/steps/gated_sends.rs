@@ -9,7 +9,6 @@ use crate::host::Host;
 use crate::ids::{Lane, PeerId, SessionId, SessionSlot};
 use crate::link::log::Urgency;
 use crate::link::state::Link;
-use crate::link::warnings::STANDS;
 use crate::session::Parties;
 
 impl<H: Host> Link<H> {
@@ -88,28 +87,6 @@ impl<H: Host> Link<H> {
                     warning.is_leaking(),
                 );
             }
-        }
-    }
-
-    /// Call it every tick.
-    pub(crate) fn renew_lulls(&mut self) {
-        let lulled = std::mem::take(&mut self.warnings.lulled);
-        if lulled.is_empty() || !self.host.is_forcing_lull() {
-            return;
-        }
-        for &session in &lulled {
-            let Some(s) = self.sessions.live(session) else { continue };
-            self.write_about(self.sessions[s].parties, Some(Urgency::Normal), |session| Frame::Lull {
-                session,
-            });
-        }
-        self.warnings.lulled = lulled;
-    }
-
-    pub(crate) fn on_lull(&mut self, parties: Parties) {
-        if let Some(s) = self.named_session(parties) {
-            let until = self.host.now() + STANDS;
-            self.host.refuse_promised_sends(&self.sessions[s].shared, until, false);
         }
     }
 

@@ -12,7 +12,7 @@ use crate::accounts::Resource;
 use crate::duty::Reason;
 use crate::errors::{moved, moving};
 use crate::following::Following;
-use crate::host::{Host, Message, MovedLane};
+use crate::host::{Described, Host, Message, MovedLane};
 use crate::ids::{Import, Lane, PeerId, SessionId, SessionSlot};
 use crate::link::chores::Chore;
 use crate::link::lanes::Outgoing;
@@ -150,13 +150,17 @@ impl<H: Host> Link<H> {
         sends.chain(calls).any(|it| it.message.stake.is_for_one_way())
     }
 
-    /// A certificate that was made once its host is leaving might come too late. So the import goes as a promise,
-    /// unless it is going to its own node.
+    /// A certificate that was made once its host is leaving might come too late, and a neighbour of that host would have
+    /// it finish what her giver has left for the next home. So the import goes as a promise, except to its own host.
     #[inline]
-    pub(crate) fn put_off_if_leaving(&mut self, cap: &H::Cap, reference: &mut Reference<H>) {
-        if reference.certifier(self.id.key).is_some()
+    pub(crate) fn put_off_if_leaving(&mut self, s: SessionSlot, cap: &H::Cap, reference: &mut Reference<H>) {
+        let Reference::Described(Described::Import { import, .. }) = reference else { return };
+        let session = &self.sessions[s];
+        let neighbour = (import.session.link == self.id.key).then_some(&session.shared);
+        let is_to_host = |its| self.sessions[its].parties.remote == session.parties.remote;
+        if (neighbour.is_none() || !self.sessions.find(import.session).is_none_or(is_to_host))
             && Rule::HandOffAwaitsMove.holds()
-            && let Some(promise) = self.host.put_off(cap)
+            && let Some(promise) = self.host.put_off(cap, neighbour)
         {
             mark("a hand-off waited for a move");
             *reference = Reference::Described(promise);

@@ -401,7 +401,6 @@ impl<H: Host> Link<H> {
             Frame::Sent { session, number, unsent, awaits_facets } => {
                 self.on_sent(parties(session)?, number, unsent, awaits_facets)
             }
-            Frame::Lull { session } => self.on_lull(parties(session)?),
             Frame::ShutLane { session, object, hops, only, number, is_shut } => {
                 self.on_shut_lane(parties(session)?, (object, hops, only), number, is_shut)
             }

@@ -73,7 +73,7 @@ impl<H: Host> Link<H> {
     fn describe_each(&mut self, s: SessionSlot, caps: &[H::Cap]) -> Vec<Reference<H>> {
         let describe = |cap| {
             let mut reference = Reference::Described(self.host.describe(cap, &self.sessions[s].shared));
-            self.put_off_if_leaving(cap, &mut reference);
+            self.put_off_if_leaving(s, cap, &mut reference);
             reference
         };
         caps.iter().map(describe).collect()

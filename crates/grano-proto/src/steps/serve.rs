@@ -267,7 +267,7 @@ impl<H: Host> Link<H> {
 
     /// Has a stop or a move wait for a one-way message that the host has yet to be given.
     fn count_parked(&mut self, line: Line, target: Option<&H::Cap>) -> Option<H::Owed> {
-        let (id, session) = (self.sessions.id(line.session()), &mut self.sessions[line.session()]);
+        let session = &mut self.sessions[line.session()];
         if let Line::Answer { session: s, question } = line {
             // Anyone may pipe on a call to a root. If a cut fails that call, its sender has the message back.
             if session.exports == 0 {
@@ -275,9 +275,8 @@ impl<H: Host> Link<H> {
                 return None;
             }
             session.piped_sends += 1;
-            self.warnings.lulled.extend(self.host.is_forcing_lull().then_some(id));
             // Its call may be held.
-            if session.piped_sends == 1 && (self.shutters.wish(s).is_some() || self.host.is_forcing_lull()) {
+            if session.piped_sends == 1 && self.shutters.wish(s).is_some() {
                 self.host.resume(session.peer);
             }
         }

@@ -76,7 +76,14 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn awaits_recipients(&self, s: SessionSlot) -> bool {
-        self.sessions[s].gifts.as_ref().is_some_and(|it| it.awaited_until(self.host.now()).is_some())
+        self.age_of_awaited_gift(s).is_some()
+    }
+
+    /// That of the last certificate whose recipient has yet to come.
+    pub(crate) fn age_of_awaited_gift(&self, s: SessionSlot) -> Option<std::time::Duration> {
+        let now = self.host.now();
+        let until = self.sessions[s].gifts.as_ref()?.awaited_until(now)?;
+        Some(self.node.config.lease.saturating_sub(until - now))
     }
 
     /// For a session that is leaving its peer's list. Its certificates outlast it.

@@ -19,7 +19,7 @@ use crate::call::held::{self, Held};
 use crate::call::{Message, Payload};
 use crate::cap::once_arc::Once;
 use crate::cap::{Cap, Kind, Session};
-use crate::drain::{KnownHost, UnsentSend};
+use crate::drain::UnsentSend;
 use crate::flat::{self, Section};
 use crate::gate;
 use crate::membrane::{Borrowing, Membrane, Offer};
@@ -105,7 +105,8 @@ pub(crate) struct RarelyPending {
     pub unsent: Vec<UnsentSend>,
     /// The shut promise on which its call was made, at some remove. It is shut for as long as that is.
     pub shut_by: Weak<Promise>,
-    pub host: Option<KnownHost>,
+    /// See [`Cap::hosted_by`].
+    pub host: Option<grano_wire::PublicKey>,
     /// See [`Cap::call_for_cap_or`].
     pub recover: Option<Box<dyn FnOnce(Error) -> Cap + Send>>,
     /// See [`Cap::call_for_any`].

@@ -10,7 +10,6 @@ use grano_wire::{Error, ErrorKind, Result};
 use crate::cap::{Cap, Gated, Kind};
 use crate::flat;
 use crate::gate::{Entered, Gate, GateSpec, Gates, OnItsWay};
-use crate::owed::count_down;
 use crate::peer::Peer;
 use crate::wait::{either, notify_all};
 
@@ -103,15 +102,6 @@ impl Gated {
     }
 }
 
-impl Drop for Gated {
-    #[inline]
-    fn drop(&mut self) {
-        if let (Some(holder), Some(host)) = (&self.holder, self.object.owner()) {
-            count_down(&mut holder.owed.holds.lock(), host.id);
-        }
-    }
-}
-
 impl Cap {
     #[inline]
     pub(crate) fn holder(&self) -> Option<&Arc<Peer>> {
@@ -146,7 +136,7 @@ impl Cap {
     pub(crate) fn held_by(&self, holder: Option<&Arc<Peer>>) -> Cap {
         match (self.object(), holder) {
             (Some(object), Some(holder)) => {
-                *holder.owed.holds.lock().entry(object.adopt(holder).id).or_default() += 1;
+                object.adopt(holder);
                 let (object, gates, past) = (object.clone(), self.gates().clone(), self.past().clone());
                 let reference = Arc::new(Gated {
                     object,

@@ -7,7 +7,6 @@ use std::time::Duration;
 use grano_proto::PeerId;
 use grano_wire::PublicKey;
 
-use super::losses::is_owed_work;
 use crate::call::{Message, Pending, Promise, Resolver, Route};
 use crate::cap::{Cap, Kind};
 use crate::flat::{self, Section};
@@ -32,17 +31,15 @@ impl Reach {
 impl Account {
     pub fn new(vat: Weak<Vat>, peer: Option<(PeerId, PublicKey)>, rounds: Arc<Rounds>) -> Arc<Account> {
         let (peer, key) = peer.unzip();
-        let (unforwarded, shut_facets, aimed, has_had_facet, next_asking, holds) = Default::default();
+        let (unforwarded, shut_facets, has_had_facet, next_asking) = Default::default();
         Arc::new(Account {
             vat,
             peer,
             key,
             unforwarded,
             shut_facets,
-            aimed,
             has_had_facet,
             next_asking,
-            holds,
             lost_sends: Default::default(),
             lost_elsewhere: Default::default(),
             tokens: Tokens::new(rounds, peer),
@@ -92,19 +89,14 @@ impl Pending {
     /// The node of `account`, if that takes no one-way message on this promise for now, for another's stop or move.
     #[inline]
     pub(crate) fn refusing(&self, account: &Account) -> Option<Arc<Vat>> {
-        // To refuse what owed work sends would lose what that stands for.
-        let rounds = &account.tokens.rounds;
-        let is_forced = rounds.is_forcing_lull()
-            && !is_owed_work()
-            && (rounds.is_forcing_wide_lull() || !self.leads_elsewhere(account));
         let mut resume = account.promised_sends_resume.load(Relaxed);
         if let Some(session) = self.session() {
             // A hand-off feeds no other peer than the one that redeems it.
             resume = if self.is_redemption { 0 } else { resume };
             resume = resume.max(session.piped_sends_resume.load(Relaxed));
         }
-        let vat = (is_forced || resume > 0).then(|| account.vat.upgrade())??;
-        ((is_forced || vat.now().0 < resume) && !self.is_as_good_as_settled()).then_some(vat)
+        let vat = (resume > 0).then(|| account.vat.upgrade())??;
+        (vat.now().0 < resume && !self.is_as_good_as_settled()).then_some(vat)
     }
 
     /// Its holder may have had a reply through it, and so take it for a reference that works. A host that has shut its
@@ -134,9 +126,6 @@ impl Pending {
     pub(crate) fn count(&mut self, message: &Message, token: Option<(Token, Arc<Account>)>) {
         if let Some((token, account)) = token {
             self.promised.get_or_insert_with(|| Box::new(account.tokens.promised())).tokens.push(token);
-            if message.duty.stake.is_one_way() && !self.is_standby {
-                self.await_host(&account.tokens.rounds);
-            }
         }
         // The promise of a call that waits here waits for whatever this one does.
         if let Some((next, account)) = message.responder.promise().cloned().zip(self.account.upgrade()) {

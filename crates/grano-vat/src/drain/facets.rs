@@ -32,8 +32,6 @@ pub(crate) struct Unforwarded(Box<Waiting>);
 struct Waiting {
     host: Arc<Account>,
     feed: Feed,
-    /// Present once it has a target.
-    is_for_promise: Option<bool>,
     unsent: Option<UnsentSend>,
 }
 
@@ -64,28 +62,25 @@ pub(crate) enum Fed {
 }
 
 /// A feed that is shut, until this is dropped. That goes back through so many further facets.
-pub(super) struct ShutFeed(Arc<Account>, Feed, u8);
+struct ShutFeed(Arc<Account>, Feed, u8);
 
 impl Unforwarded {
     pub fn new(host: &Arc<Account>, sender: Option<&Arc<Session>>, facet: ObjectId) -> Unforwarded {
         let feed = (sender.map(|it| it.id), facet);
         host.add_unforwarded(feed);
-        Unforwarded(Box::new(Waiting { host: host.clone(), feed, is_for_promise: None, unsent: None }))
+        Unforwarded(Box::new(Waiting { host: host.clone(), feed, unsent: None }))
     }
 
     /// For one whose method has chosen its target.
     pub fn bound_for(mut self, target: &Cap) -> Unforwarded {
-        let Waiting { host, feed, is_for_promise, unsent } = &mut *self.0;
         // Its feed may be too new to be awaited, and yet it has been given a reference that is about to break.
         if let Kind::Remote(remote) = &target.end().0
             && remote.session.is_shut.load(SeqCst)
         {
             let session = &remote.session;
-            *unsent = session
+            self.0.unsent = session
                 .count_while(|| held::has_place_in(session) || session.vat.lock().awaits_facets(session.id));
         }
-        let key = (*feed, *is_for_promise.insert(target.is_pending()));
-        *host.aimed.lock().entry(key).or_default() += 1;
         self
     }
 
@@ -99,15 +94,13 @@ impl Unforwarded {
 
 impl Drop for Unforwarded {
     fn drop(&mut self) {
-        let Waiting { host, feed, is_for_promise, .. } = &*self.0;
-        is_for_promise.inspect(|&it| _ = count_down(&mut host.aimed.lock(), (*feed, it)));
-        count_down(&mut host.unforwarded.lock(), *feed);
+        count_down(&mut self.0.host.unforwarded.lock(), self.0.feed);
     }
 }
 
 impl ShutFeed {
     /// It takes a worker's lock, and so does dropping it.
-    pub fn new(host: Arc<Account>, feed: Feed, hops: u8) -> ShutFeed {
+    fn new(host: Arc<Account>, feed: Feed, hops: u8) -> ShutFeed {
         let shut = ShutFeed(host, feed, hops);
         match feed {
             (Some(_), _) => shut.lane().into_iter().for_each(|(vat, lane)| vat.lock().shut_lane(lane)),

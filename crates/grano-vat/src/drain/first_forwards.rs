@@ -54,7 +54,10 @@ impl Peer {
         let asked = links.iter().map(Vec::len).sum();
         while !links.is_empty() && vat.now() < end {
             vat.sleep_until(vat.now() + TICK / 4).await;
-            links.iter_mut().for_each(|senders| vat.lock().review_senders(senders));
+            for senders in &mut links {
+                let mut state = vat.lock();
+                while senders.pop_if(|it| state.review_sender(it).is_none()).is_some() {}
+            }
             links.retain(|senders| !senders.is_empty());
         }
         let mut feeds = BTreeSet::from_iter(self.owed.unforwarded.lock().keys().copied());

@@ -16,7 +16,7 @@ use crate::owed::{Callbacks, Reach};
 use crate::peer::Peer;
 use crate::run::Tenant;
 use crate::vat::Vat;
-use crate::wait::until;
+use crate::wait::{notify_all, until};
 
 /// See `drain::leaving`.
 #[derive(Default)]
@@ -46,10 +46,28 @@ impl Vat {
         self.lock().host.owed.tokens.token(Reach::Nobody, None)
     }
 
+    /// Says that a stop has begun, though it may not yet be draining.
+    pub fn announce_stop(&self) {
+        self.stopping.began.get_or_init(|| self.now());
+        notify_all(&self.stopping.changed);
+    }
+
+    /// Whether that has been said.
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.began.get().is_some()
+    }
+
+    /// Whether any tenant has had an object whose references may follow it.
+    pub fn has_followers(&self) -> bool {
+        self.peers().iter().any(|peer| peer.has_followers.load(SeqCst))
+    }
+
     /// Whether the node is stopping, unless it has no work that needs its ledgers.
     pub fn outlook(&self) -> Option<bool> {
-        let is_stopping = self.stopping.began.get().is_some();
-        let is_behind = |peer: &Arc<Peer>| peer.owed.tokens.count(|_| true) > 0;
+        let is_stopping = self.is_stopping();
+        // The holders of its followers may send at any moment, until its own stop has shut them.
+        let is_behind =
+            |peer: &Arc<Peer>| peer.has_followers.load(SeqCst) || peer.owed.tokens.count(|_| true) > 0;
         let has_work = is_stopping || self.has_errands() || self.peers().iter().any(is_behind);
         (has_work && !self.stopping.has_committed.load(SeqCst)).then_some(is_stopping)
     }

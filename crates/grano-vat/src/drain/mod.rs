@@ -8,13 +8,12 @@
 //! 3. **Cut**: start nothing more.
 //! 4. **Commit** the last saves, and send their output.
 //!
-//! A move holds and cuts only in a `lull`. While it waits for one, the node serves as usual.
 //! When the grace is over, a stop cuts regardless and a move gives up. `intake` keeps the work finite meanwhile,
-//! `blame` says when that may meet a bystander, `order` says which calls a hold lets in, and `leaving` is what a node does after its drain.
+//! `blame` says when that may meet a neighbour, `order` says which calls a hold lets in, and `leaving` is what a node does
+//! after its drain. A move waits only briefly for messages that are `unaimed`.
 
 mod awaited;
 mod blame;
-mod busy_facets;
 mod counting;
 mod facets;
 mod first_forwards;
@@ -22,20 +21,19 @@ mod intake;
 mod known_hosts;
 mod leaving;
 mod losses;
-mod lull;
 mod order;
-mod quiet;
+mod roll;
 mod senders;
 mod shares;
 mod standby;
 mod steps;
+mod unaimed;
 mod unsent;
 
 pub use self::counting::FOR_ARGUMENTS;
 pub(crate) use self::facets::{Fed, Feeds, Unforwarded};
 pub use self::intake::host_leaving;
 pub(crate) use self::intake::{Intake, tick};
-pub(crate) use self::known_hosts::KnownHost;
 pub(crate) use self::leaving::Stopping;
 pub use self::losses::is_owed_work;
 pub(crate) use self::shares::{ShutGates, ThroughGates};

@@ -79,7 +79,7 @@ impl Mailbox {
 
 impl Tables {
     /// Has every message that was set aside looked at again.
-    pub(super) fn wake_held(&mut self) {
+    fn wake_held(&mut self) {
         let tenants = (0..).map(PeerId).zip(&self.tenants);
         let holding = tenants.filter(|(_, it)| {
             it.as_ref().is_some_and(|it| !it.mailbox.aside.is_empty() || !it.mailbox.sidings.is_empty())

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano_proto::{AwaitedHolder, AwaitedSender, GatedSends, PeerId, SessionId};
+use grano_proto::{AwaitedHolder, GatedSends, PeerId, SessionId, ShutFeeds, Standing};
 
 use super::blame::Blame;
-use super::busy_facets::BusyFacets;
-use super::lull::Lull;
+use super::roll::Roll;
+use super::unaimed::Unaimed;
 use crate::gate::tenure::Tenure;
 use crate::moving::Parked;
 use crate::owed::{Extent, PATIENCE, Scope, Step};
@@ -18,7 +18,9 @@ use crate::vat::{State, Tables, Vat};
 use crate::wait::notify_all;
 use crate::workers::Whole;
 
-pub(super) const LONGEST_HOLD: Duration = Duration::from_secs(4);
+const LONGEST_HOLD: Duration = Duration::from_secs(4);
+/// How long a move waits for a silent sender, and for messages that may not be for its tenants at all.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
 const LONGEST_COMMIT: Duration = Duration::from_secs(8);
 
 /// A stop, or a move of one ledger. [Poll](Self::poll) it now and then. Dropping it before its cut calls it off.
@@ -28,6 +30,10 @@ pub struct Drain {
     /// That of its [`Scope`].
     pub(super) id: u32,
     first_began: Duration,
+    /// [`LONGEST_WAIT`], or less if the grace is short.
+    pub(super) longest_wait: Duration,
+    /// Its references may follow.
+    pub(super) has_successor: bool,
     /// The round with which it last began to catch up.
     first_round: u32,
     /// It is waiting for the work of earlier rounds than this.
@@ -39,17 +45,13 @@ pub struct Drain {
     /// The sessions that have stayed behind take no new one-way messages through this node's gates.
     slow_sessions: BTreeSet<SessionId>,
     /// Those on other nodes that it is waiting to hear from.
-    pub(super) senders: Vec<AwaitedSender>,
+    pub(super) roll: Roll,
     pub(super) holders: BTreeSet<AwaitedHolder>,
     blame: Blame,
     /// When it last waited for one of those to answer.
     senders_missed: Duration,
-    pub(super) lull: Lull,
-    /// When it last began to have its neighbours' one-way messages wait.
-    pub(super) quiet_since: Option<Duration>,
-    pub(super) busy_facets: BusyFacets,
-    /// See [`Rounds::forced_lulls`](crate::owed::Rounds::forced_lulls).
-    _forced_lull: Option<Arc<()>>,
+    /// Present once it has first caught up.
+    pub(super) unaimed: Option<Unaimed>,
     /// The last two rounds that a long stop has begun to see who else stays behind, and when it began the later.
     probes: (u32, u32, Duration),
     /// After a hold has failed, the node serves until then.
@@ -95,8 +97,7 @@ impl Vat {
 
     /// Begins to stop the node. If it `has_successor`, references that follow take one-way messages all along.
     pub fn begin_stop_with(self: &Arc<Self>, has_successor: bool) -> Drain {
-        self.stopping.began.get_or_init(|| self.now());
-        notify_all(&self.stopping.changed);
+        self.announce_stop();
         let mut state = self.lock();
         state.begin_counting_unconfirmed();
         let own = state.host.own_peer;
@@ -125,20 +126,24 @@ impl Drain {
             grace: vat.config.grace,
             has_successor,
             held_from: u64::MAX,
+            is_closed: false,
             laggards: BTreeSet::new(),
             feeders: Default::default(),
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
             shut_since: None,
-            quieted: BTreeSet::new(),
+            lanes: ShutFeeds::default(),
             feeds: Vec::new(),
             obstacles: BTreeSet::new(),
             loopers: Arc::default(),
         });
+        let longest_wait = LONGEST_WAIT.min(vat.config.grace / 4);
         let mut drain = Drain {
             vat: vat.clone(),
-            senders: state.ask_senders_of(&extent, false),
-            busy_facets: BusyFacets::new(extent.clone(), now),
+            roll: Roll::new(state.peers_of(&extent), (!extent.is_stop()).then_some(longest_wait), now),
+            unaimed: None,
+            longest_wait,
+            has_successor,
             extent,
             id,
             first_began: now,
@@ -150,15 +155,13 @@ impl Drain {
             blame: Blame::new(now),
             senders_missed: now,
             holders: BTreeSet::new(),
-            lull: Lull::new(now, id),
-            quiet_since: None,
-            _forced_lull: None,
             probes: (id, id, now),
             next_hold: now,
             abandoned: None,
             outcome: None,
             parked: Vec::new(),
         };
+        drain.roll.ask_some(&mut state, drain.extent.is_stop());
         drain.list_sends(&mut state);
         drain
     }
@@ -170,9 +173,24 @@ impl Drain {
         self.scope(&mut self.vat.lock_all()).first_began = earlier.first_began;
     }
 
+    /// Whether it is going through many senders. Its next poll then holds one worker, briefly, and should come soon.
+    pub fn is_slicing(&self) -> bool {
+        self.outcome.is_none() && self.roll.is_under_way()
+    }
+
     /// Takes as many steps as it can.
     pub fn poll(&mut self) -> Progress {
         let vat = self.vat.clone();
+        if self.is_slicing() {
+            let mut state = vat.lock();
+            // The ledger may have been lost.
+            if state.host.drains.iter().any(|it| it.id == self.id) {
+                self.roll.go_on(&mut state, self.extent.is_stop());
+                if self.is_slicing() {
+                    return Progress::Working;
+                }
+            }
+        }
         let mut state = vat.lock_all();
         state.obey();
         let now = state.host.awake;
@@ -186,12 +204,7 @@ impl Drain {
         if state.host.drains.iter().all(|it| it.id != self.id) {
             self.outcome.get_or_insert(Progress::Done);
         } else {
-            let is_shut = self.scope(&mut state).shut_since.is_some();
-            self.lull =
-                self.lull.observed(now, &vat, is_shut, |round| self.has_promised(&state, round..u32::MAX));
-            self.busy_facets.observe(now, self.neighbours(&state));
             self.scope(&mut state).obstacles = self.obstacles(&state);
-            self.quiet_neighbours(&mut state);
         }
         let (mut goes_on, round) = (true, self.round);
         while goes_on && self.outcome.is_none() {
@@ -199,22 +212,11 @@ impl Drain {
                 Step::Cut => self.commit(&mut state),
                 // A stop has done the same work.
                 _ if vat.has_stopped_work() => self.cut(&mut state),
-                Step::Wait => self.wait(&mut state) || self.end_grace(&mut state, &[]),
                 Step::CatchUp => self.catch_up(&mut state),
                 Step::Hold => self.hold(&mut state),
             };
         }
-        let is_forcing = self.lull.is_forced && self.outcome.is_none() && !self.has_cut();
-        self._forced_lull = is_forcing.then(|| match self.extent.reaches_elsewhere() {
-            true => vat.rounds.wide_lulls.clone(),
-            false => vat.rounds.forced_lulls.clone(),
-        });
-        let is_shut = state.host.drains.iter().any(|it| it.id == self.id && it.shut_since.is_some());
         drop(state);
-        match self.outcome {
-            None if !self.has_cut() => self.busy_facets.review((!is_shut).then(|| vat.config.grace / 5)),
-            _ => self.busy_facets.open(),
-        }
         if self.round != round {
             notify_all(&vat.stopping.changed);
         }
@@ -234,7 +236,7 @@ impl Drain {
     /// If it is done and no save is still under way, references may follow. Then it gives up those that it has parked.
     pub fn let_follow(&mut self) -> Option<Vec<Parked>> {
         let has_committed = self.outcome == Some(Progress::Done) && self.has_cut() && !self.has_errands();
-        has_committed.then(|| std::mem::take(&mut self.parked))
+        (has_committed && self.has_successor).then(|| std::mem::take(&mut self.parked))
     }
 
     /// What it has given up on, and is still unfinished. Another try at a move is of use once this is empty.
@@ -242,13 +244,13 @@ impl Drain {
         let mut state = self.vat.lock_all();
         let round = if self.outcome == Some(Progress::GaveUp) { self.round } else { u32::MAX };
         state.have_started(&mut self.sends);
-        let mut behind = self.unfinished(&state, round, true);
+        let mut behind = self.owed(&state, round);
         // What a stop has cut off stays lost, whatever becomes of its session.
         if !self.has_cut() {
-            state.review_senders(&mut self.senders);
+            self.roll.review(&mut state);
         }
         let gated: Vec<_> = self.sends.sessions().filter_map(|it| Some((state.owner_of(it)?, 1))).collect();
-        let unsent = self.senders.iter().map(|it| (it.host, it.unsent.unwrap_or(1) as usize));
+        let unsent = self.roll.senders.iter().map(|it| (it.host, it.unsent.unwrap_or(1) as usize));
         let mut places = BTreeMap::from_iter(behind.iter().map(Behind::id).zip(0_usize..));
         let mut add = |more: Behind| match places.get(&more.id()) {
             Some(&place) => behind[place].messages += more.messages,
@@ -276,23 +278,6 @@ impl Drain {
         state.host.drains.iter_mut().find(|it| it.id == self.id).expect("it lasts while its drain polls")
     }
 
-    /// For a drain that lacks nothing else. Returns whether a lull is forced.
-    fn force_lull(&mut self, state: &Whole<'_>) -> bool {
-        self.busy_facets.is_in_the_way = true;
-        // While the oldest are stuck, a refusal would make none. While a sender is silent, it would be of no use.
-        self.lull.is_forced |= self.lull.is_stream(state.host.awake)
-            && !self.has_promised(state, 0..self.id)
-            && !self.awaits_silent_holder();
-        self.lull.is_forced
-    }
-
-    /// Whether one is worth waiting for. The longer that the shutting has taken, the longer it is.
-    fn is_lull_near(&self, state: &mut Whole<'_>) -> bool {
-        let (now, shut_since) = (state.host.awake, self.scope(state).shut_since);
-        let shutting = shut_since.map_or(Duration::ZERO, |since| self.senders_missed.saturating_sub(since));
-        self.lull.is_near(now) || now - self.senders_missed < shutting.min(LONGEST_HOLD)
-    }
-
     fn list_sends(&mut self, state: &mut Whole<'_>) {
         self.sends = state.gated_sends(self.extent.tenure().map(|tenure| tenure.borrowers()).as_ref());
     }
@@ -304,25 +289,23 @@ impl Drain {
         if std::mem::replace(&mut scope.step, step) == Step::Hold && step != Step::Cut {
             self.parked.clear();
             state.tables_mut().for_each(Tables::end_cuts);
-            if !self.lull.is_forced {
-                self.open_senders(state);
-            }
+            self.open_senders(state);
         }
         (self.scope(state).since, self.all_listed) = (now, None);
+        self.scope(state).is_closed = false;
         self.round = self.vat.rounds.begin();
+        tracing::debug!(drain = self.id, ?step, after = ?now - self.first_began, "a stop or a move goes on");
         match step {
             Step::CatchUp => self.list_sends(state),
             Step::Hold => {
                 self.scope(state).held_from = state.host.posted;
-                self.begin_shutting(state)
+                self.begin_shutting(state);
+                // It waits for those who have come since with messages on promises.
+                if self.extent.is_stop() {
+                    self.roll.recheck_all();
+                }
             }
             Step::Cut => _ = self.shut_senders(state),
-            Step::Wait => {
-                self.open_senders(state);
-                let scope = self.scope(state);
-                (scope.laggards, scope.feeders, scope.warned) = Default::default();
-                (self.sends, self.slow_sessions) = Default::default();
-            }
         }
         true
     }
@@ -337,7 +320,7 @@ impl Drain {
             .filter(|&it| self.extent.has(it));
         let mut tenants: Vec<_> = behind.iter().map(Behind::id).chain(senders).collect();
         if self.scope(state).step == Step::Hold {
-            tenants.extend(self.senders.iter().map(|it| Some(it.host)));
+            tenants.extend(self.roll.senders.iter().map(|it| Some(it.host)));
         }
         let (scope, mut seen) = (self.scope(state), BTreeSet::new());
         while let Some(tenant) = tenants.pop() {
@@ -357,12 +340,6 @@ impl Drain {
     }
 
     /// Each of these returns whether it has gone on to the next step.
-    fn wait(&mut self, state: &mut Whole<'_>) -> bool {
-        let goes_on = (self.force_lull(state) || self.is_lull(state)) && self.enter(state, Step::CatchUp);
-        self.first_round = self.round;
-        goes_on
-    }
-
     fn catch_up(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, &mut Scope { since, began, grace, .. }) = (state.host.awake, self.scope(state));
         let (behind, is_slow) = (self.owed(state, self.round), now - since >= PATIENCE);
@@ -373,17 +350,10 @@ impl Drain {
             // In a later round the senders have been refused, so only a hold could shorten the next.
             let fits_hold = !is_slow || self.round != self.first_round && now - since < LONGEST_HOLD;
             let is_ready = is_clear || fits_hold && now >= self.next_hold;
-            let is_lull = is_ready && self.is_lull(state);
-            // Shutting can take a lease, so a lull that is missing meanwhile must not undo it.
-            let is_shutting = self.scope(state).shut_since.is_some() && self.awaits_silent_holder();
-            if is_lull || is_ready && (is_shutting || self.lull.is_forced) {
-                if self.have_senders_stopped(state) && is_lull {
+            if is_ready {
+                if !self.awaits_unaimed(state) && self.have_senders_stopped(state) {
                     return self.enter(state, Step::Hold);
-                } else if !is_lull {
-                    self.force_lull(state);
                 }
-            } else if is_ready && !self.force_lull(state) && !self.is_lull_near(state) {
-                return self.enter(state, Step::Wait);
             } else if is_slow && now - began < grace {
                 // Much may have come in meanwhile.
                 return self.enter(state, Step::CatchUp);
@@ -403,14 +373,12 @@ impl Drain {
                 self.slow_down(state, &self.owed(state, self.probes.0));
             }
         }
-        // While one is silent the others stay shut, since another of them might be silent the next time. So they do while
-        // bystanders are refused, which opening them would prolong.
+        // While one is silent the others stay shut, since another of them might be silent the next time.
         if let Some(shut_since) = self.scope(state).shut_since {
             if self.awaits_silent_holder() || self.awaits_feeds(state) {
                 self.senders_missed = now;
             } else if now - shut_since.max(self.senders_missed) >= LONGEST_HOLD
-                && self.senders.iter().all(|it| it.unsent.is_some())
-                && !self.lull.is_forced
+                && self.roll.senders.iter().all(|it| it.unsent.is_some())
             {
                 self.open_senders(state);
             }
@@ -439,9 +407,11 @@ impl Drain {
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         self.next_hold = now + LONGEST_HOLD;
+        let has_waited = held >= PATIENCE && self.roll.has_none_from(Standing::Promised);
+        self.scope(state).is_closed |=
+            !self.extent.is_stop() && (has_waited || held >= LONGEST_HOLD - PATIENCE);
         let are_queued = state.park_neighbours(&self.extent, &mut self.parked);
-        // In this order, since a message that leaves its promise becomes other work.
-        let (is_lull, mut behind) = (self.is_lull(state), self.owed(state, u32::MAX));
+        let mut behind = self.owed(state, u32::MAX);
         let abandoned = self.abandoned.clone().filter(|_| held >= PATIENCE).unwrap_or_default();
         behind.retain(|it| !abandoned.contains(&it.id()));
         let following = state.followers_with_sends(|it| self.extent.has(Some(it)));
@@ -460,18 +430,13 @@ impl Drain {
             self.all_listed = Some(now);
             self.list_sends(state);
         }
+        let least = self.least_awaited(state).max(Standing::Promised);
         if state.have_started(&mut self.sends)
             && !is_working
-            && self.senders.is_empty()
+            && self.roll.has_none_from(least)
             && self.shut_senders(state)
         {
-            return match is_lull {
-                true => self.cut(state),
-                false if held < PATIENCE || !self.scope(state).quieted.is_empty() && held < LONGEST_HOLD => {
-                    false
-                }
-                false => self.enter(state, if self.lull.is_forced { Step::CatchUp } else { Step::Wait }),
-            };
+            return self.cut(state);
         }
         // A list that is made as the time runs out still gets its round trip.
         let is_up = held >= if behind.is_empty() { LONGEST_HOLD + PATIENCE } else { LONGEST_HOLD };
@@ -497,7 +462,6 @@ impl Drain {
             Some(tenure) => tenure.stop_work(),
             None => _ = self.vat.cut(),
         }
-        self.quiet_neighbours(state);
         self.enter(state, Step::Cut)
     }
 

@@ -33,7 +33,7 @@ impl Offer {
 
     /// The same limits, on whatever the import then leads to.
     pub(super) fn follow(&self) -> Cap {
-        self.import.put_off().as_ref().unwrap_or(&self.import).narrow(&self.outward.limits)
+        self.import.put_off(None).as_ref().unwrap_or(&self.import).narrow(&self.outward.limits)
     }
 
     /// The same import and gates, with more limits.

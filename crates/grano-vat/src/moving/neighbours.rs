@@ -112,7 +112,7 @@ impl Parked {
         let twins = (references.len() > 1).then(Arc::<Twins>::default);
         let park = |(place, reference): (usize, &Arc<Gated>)| {
             let (promise, resolver) = promise_of(&holder, twins.clone().map(|twins| Twin { twins, place }));
-            // Its messages will follow, so the move needs no lull in them.
+            // Its messages will follow, so the move need not wait for them.
             resolver.promise().pending.lock().is_standby = true;
             reference.following().map(|it| it.lead_to(promise));
             resolver

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 
-use grano_proto::Following;
+use grano_proto::{Following, TICK};
 use grano_wire::{Identity, PublicKey};
 
 use super::twins::{Twin, Twins};
@@ -12,7 +12,7 @@ use crate::cap::{Cap, Kind, Remote, Session};
 use crate::flat::Section;
 use crate::peer::Peer;
 use crate::vat::{Tables, Vat};
-use crate::wait::until;
+use crate::wait::{either, until};
 
 /// Shows a holder's passes to this host, at the address that it has given.
 pub type Follow = fn(holder: Arc<Peer>, host: PublicKey, address: &[u8], Vec<MovedLane>);
@@ -167,15 +167,32 @@ impl Cap {
     }
 
     /// For an import whose host is leaving: a promise for it, once that has moved or has stayed.
+    ///
+    /// A `neighbour` of that host who is leaving too gets none, since the move may be waiting for what she does with it.
     #[inline]
-    pub(crate) fn put_off(&self) -> Option<Cap> {
+    pub(crate) fn put_off(&self, neighbour: Option<&Arc<Session>>) -> Option<Cap> {
         let end = self.end();
         let Kind::Remote(remote) = &end.0 else { return end.awaits_move().then(|| end.clone()) };
-        remote.is_leaving().then(|| {
+        let waits = |import: &Remote, neighbour: Option<&Arc<Session>>| {
+            import.is_leaving() && !neighbour.is_some_and(|it| it.is_shut.load(SeqCst))
+        };
+        waits(remote, neighbour).then(|| {
             let ((promise, resolver), import) = (promise_of(&remote.session.local, None), remote.clone());
+            let neighbour = neighbour.cloned();
             let waiting = async move {
-                until(&import.session.room, || !import.is_leaving()).await;
-                resolver.resolve(Cap(Kind::Remote(import)));
+                let vat = &import.session.vat;
+                let is_over = || !waits(&import, neighbour.as_ref());
+                // Nothing tells of her shutting.
+                let looking = async {
+                    while !is_over() {
+                        vat.sleep_until(vat.now() + TICK).await;
+                    }
+                };
+                match neighbour {
+                    Some(_) => either(until(&import.session.room, is_over), looking).await,
+                    None => until(&import.session.room, is_over).await,
+                }
+                resolver.resolve(Cap(Kind::Remote(import.clone())));
             };
             remote.session.vat.spawn(waiting).detach();
             promise

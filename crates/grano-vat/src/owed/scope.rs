@@ -10,7 +10,7 @@ use grano_proto::{PeerId, ShutFeeds, moving, shutting_down};
 use grano_wire::{Error, ObjectId};
 use parking_lot::Mutex;
 
-use super::token::{Account, Reach};
+use super::token::Reach;
 use crate::gate::tenure::Tenure;
 
 /// A tenant that is behind for this long takes no new one-way messages. Tasks get as long in a hold.
@@ -53,30 +53,27 @@ impl Extent {
         }
     }
 
-    /// Whether this neighbour holds an object of one of its tenants.
-    pub fn is_held_by(&self, neighbour: &Account) -> bool {
-        !self.has(neighbour.peer) && neighbour.holds.lock().keys().any(|&it| self.has(Some(it)))
-    }
-
     /// Whether an object on another node may be behind one of its gates.
     pub fn reaches_elsewhere(&self) -> bool {
         self.tenure().is_some_and(|tenure| tenure.has_named_gates())
     }
 
-    /// Whether a neighbour's message of this reach keeps a lull from coming.
-    pub fn needs_lull_in(&self, reach: Reach) -> bool {
-        reach == Reach::PromisedSend || reach == Reach::SendElsewhere && self.reaches_elsewhere()
-    }
-
-    /// Whether a stranger's work of this reach does.
-    pub fn is_within(&self, reach: Reach) -> bool {
-        self.tenure().is_some_and(|tenure| match reach {
-            // Those on promises keep nobody behind. See `drain::lull`.
-            Reach::Nobody | Reach::PromisedSend | Reach::SendElsewhere | Reach::Standby => false,
-            Reach::Tenure(tenures) => tenures.contains(&Arc::as_ptr(tenure).addr()),
-            Reach::Tenures => true,
+    /// Whether a neighbour's message of this reach may turn out to be for one of its objects. See `drain::unaimed`.
+    pub fn may_be_reached_by(&self, reach: Reach) -> bool {
+        match reach {
+            Reach::PromisedSend => true,
+            Reach::SendElsewhere => self.reaches_elsewhere(),
             // One tenant's move must not wait for all its neighbours' calls.
             Reach::Promise => !self.is_one_tenant(),
+            Reach::Nobody | Reach::Tenure(_) | Reach::Tenures | Reach::Standby => false,
+        }
+    }
+
+    /// Whether a neighbour's work of this reach has come through its gates, and so counts.
+    pub fn is_within(&self, reach: Reach) -> bool {
+        self.tenure().is_some_and(|tenure| match reach {
+            Reach::Tenure(tenures) => tenures.contains(&Arc::as_ptr(tenure).addr()),
+            reach => reach == Reach::Tenures,
         })
     }
 
@@ -85,10 +82,8 @@ impl Extent {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Step {
-    /// Only a lull is missing, so nobody is refused.
-    Wait,
     CatchUp,
     Hold,
     Cut,
@@ -110,6 +105,9 @@ pub(crate) struct Scope {
     pub has_successor: bool,
     /// The number of the last message that was queued before its hold.
     pub held_from: u64,
+    /// A move's hold starts no more one-way messages from other nodes. Its direct senders have finished before it, so
+    /// those were on a promise or behind a facet, and there may be no end to them.
+    pub is_closed: bool,
     /// The tenants that have stayed behind. They take no new one-way messages.
     pub laggards: BTreeSet<Option<PeerId>>,
     /// The objects whose calls give a laggard more work all the same, and since when. They take no calls from other
@@ -123,8 +121,8 @@ pub(crate) struct Scope {
     pub shut_since: Option<Duration>,
     /// Meanwhile, those who send to its tenants through their neighbours' facets.
     pub feeds: Vec<ShutFeeds>,
-    /// The neighbours whose one-way messages wait. See `drain::quiet`.
-    pub quieted: BTreeSet<PeerId>,
+    /// And those who send to its neighbours' objects through its gates.
+    pub lanes: ShutFeeds,
     /// The tenants for whom a move may yet give up.
     pub obstacles: BTreeSet<Option<PeerId>>,
     /// Those that have been seen to have a loop, or to get work from one. All workers share it.

@@ -32,13 +32,9 @@ pub(crate) struct Account {
     pub unforwarded: Mutex<BTreeMap<Feed, usize>>,
     /// Those that take none from this node, and for how many of their targets.
     pub shut_facets: Mutex<BTreeMap<ObjectId, usize>>,
-    /// How many of those have been given a target, by whether that was a promise.
-    pub aimed: Mutex<BTreeMap<(Feed, bool), usize>>,
     pub has_had_facet: AtomicBool,
     /// Present while a task asks its senders. See `drain::first_forwards`.
     pub next_asking: Mutex<Option<Arc<AtomicBool>>>,
-    /// How many references it holds to each neighbour's objects.
-    pub holds: Mutex<BTreeMap<PeerId, usize>>,
     /// All the one-way messages that it has sent from this node and lost, and those that earlier hosts have told of.
     pub lost_sends: Mutex<Lost>,
     pub lost_elsewhere: Mutex<Lost>,
@@ -109,12 +105,6 @@ pub(crate) struct Rounds {
     pub lost: Mutex<BTreeMap<Option<PublicKey>, usize>>,
     /// A stop has counted the tokens that its drain has left.
     pub is_counted: AtomicBool,
-    /// Each drain that is forcing a lull has a copy.
-    pub forced_lulls: Arc<()>,
-    /// Or of this, if the lull is in [`Reach::SendElsewhere`] too.
-    pub wide_lulls: Arc<()>,
-    /// How many promises with such messages each peer is the host of, hand-offs aside.
-    pub awaited_hosts: Mutex<BTreeMap<PublicKey, usize>>,
     /// Each tenant that has a token or a message at a facet, and those that have had one since a drain last looked.
     debtors: Mutex<BTreeSet<PeerId>>,
     /// Each [`Promised`] has a copy.
@@ -230,14 +220,6 @@ impl Rounds {
             }
         };
         listed.into_iter().filter_map(debtor).collect()
-    }
-
-    pub fn is_forcing_lull(&self) -> bool {
-        Arc::strong_count(&self.forced_lulls) > 1 || self.is_forcing_wide_lull()
-    }
-
-    pub fn is_forcing_wide_lull(&self) -> bool {
-        Arc::strong_count(&self.wide_lulls) > 1
     }
 
     /// Whether any owed message waits on a promise.

@@ -127,8 +127,8 @@ fn any_frames_leave_a_node_whole() {
         !reach.taken.contains(*kind)
             || !reach.heard.contains(*kind)
                 && ![
-                    "Behind", "Pace", "Waiting", "Beacon", "Shut", "Lull", "ShutLane", "Gave", "Suspend",
-                    "ShutGate", "Recall", "Warrant", "Moved", "Slow",
+                    "Behind", "Pace", "Waiting", "Beacon", "Shut", "ShutLane", "Gave", "Suspend", "ShutGate",
+                    "Recall", "Warrant", "Moved", "Slow",
                 ]
                 .contains(kind)
     };

@@ -196,7 +196,6 @@ pub enum Step<'a> {
     ShutLane(Session, Own, bool),
     LaneSent(Session, Own),
     Gave(Session, u32),
-    Lull(Session),
     Suspend(Session, bool),
     Recall(bool, bool),
     Warrant(u8),
@@ -641,7 +640,6 @@ impl Play<'_> {
                 unsent,
                 awaits_facets: unsent == Some(1),
             },
-            Step::Lull(session) => Frame::Lull { session: session.pair() },
             Step::Suspend(session, is_suspended) => Frame::Suspend { session: session.pair(), is_suspended },
             Step::ShutLane(session, own, is_shut) => Frame::ShutLane {
                 session: session.pair(),

@@ -191,6 +191,11 @@ impl Shape {
         known.load(Ordering::Relaxed) != NO
     }
 
+    /// Whether there can be a reference in it, or it is of a type parameter that says nothing.
+    pub fn may_hold_references(&'static self) -> bool {
+        self.is(Self::CHANNEL.form) || self.holds_references(&AtomicU8::new(0))
+    }
+
     /// Whether an unsaved field at any depth may hold a channel, a shared lock or the like.
     #[cfg(feature = "ledger")]
     pub(crate) fn may_hold_channel(&'static self) -> bool {

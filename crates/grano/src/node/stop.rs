@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use grano_vat::{Behind, Progress, PublicKey};
+use grano_vat::{Behind, PublicKey};
 
 use super::{Node, Transport};
 use crate::Unfinished;
-use crate::wait::until;
+use crate::wait::finish;
 
 type Counts = BTreeMap<Option<PublicKey>, Unfinished>;
 
@@ -27,7 +27,7 @@ impl Node {
         #[cfg(feature = "ledger")]
         let began = tokio::time::Instant::now();
         #[cfg(feature = "ledger")]
-        let has_successor = self.durable().has_keepers();
+        let has_successor = self.durable().announce_stop().await;
         #[cfg(not(feature = "ledger"))]
         let has_successor = false;
         let tenants = self.finish_work(has_successor).await;
@@ -55,7 +55,7 @@ impl Node {
         let count = |behind: Behind| (behind.peer.as_ref().map(|peer| peer.key()), Unfinished::from(behind));
         let (mut tenants, mut drain) =
             (Counts::from_iter(idle().map(count)), self.raw().begin_stop_with(has_successor));
-        until(|| drain.poll() != Progress::Working).await;
+        finish(&mut drain, |_| false).await;
         tenants.extend(idle().chain(drain.behind()).map(count));
         tenants
     }

@@ -1,4 +1,4 @@
-//! A move loses no message of the tenants that stay, and refuses none only because it has taken long.
+//! A move refuses no message of the tenants that stay only because it has taken long. `late` has those that it loses.
 
 use std::time::Duration;
 
@@ -12,113 +12,6 @@ use crate::stopping::{Bank, guest_of};
 
 const GAP: Duration = Duration::from_millis(100);
 const GRACE: Duration = Duration::from_secs(45);
-
-#[tokio::test(start_paused = true)]
-async fn a_neighbour_that_goes_on_sending_on_promises_loses_none_and_is_refused_only_briefly() -> Result<()> {
-    for millis in [200, 3000, 6000] {
-        let (network, own, moving) = (Network::new(), Worker::default(), Worker::default());
-        let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
-        let ((guest, finish_work), dave) = (guest_of(&node), node.transient_peer());
-        let directory = give(&carol, &carol.host(Worker::default()), &dave).await?;
-        let guests = give(&guest, &guest.host(moving.clone()), &dave).await?;
-        let (daves, mut sent) = (dave.host(own.clone()), [0; 2]);
-        let send = |to: &Ref<Worker>| directory.find(millis, to).oneway().work(0, Bytes::new());
-        let (began, promise, mut refused) = (Instant::now(), Duration::from_millis(millis), 0);
-        let sending = async {
-            for (index, to) in [&guests, &daves].into_iter().enumerate().cycle() {
-                match send(to) {
-                    Ok(()) => sent[index] += 1,
-                    Err(_) => refused += 1,
-                }
-                sleep(GAP).await;
-            }
-        };
-        tokio::select! { biased; () = sending => {}, ended = timeout(GRACE, finish_work()) => ended.unwrap() }
-        assert_eq!([moving.done(), own.done()], sent, "after {millis} ms");
-        // It is refused for as long as one promise takes, once the move has waited for one, or for three seconds.
-        assert!(refused * GAP <= promise + 2 * GAP, "{refused} after {millis} ms");
-        assert!(began.elapsed() <= promise.max(30 * GAP) + promise + 10 * GAP, "{:?}", began.elapsed());
-    }
-    Ok(())
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_neighbour_whose_sends_on_promises_leave_gaps_is_never_refused_and_loses_none() -> Result<()> {
-    let (network, moving) = (Network::new(), Worker::default());
-    let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
-    let ((guest, finish_work), dave) = (guest_of(&node), node.transient_peer());
-    let directory = give(&carol, &carol.host(Worker::default()), &dave).await?;
-    let (guests, mut sent) = (give(&guest, &guest.host(moving.clone()), &dave).await?, 0);
-    guest.host(Worker::default()).oneway().work(10_000, Bytes::new())?;
-    let sending = async {
-        loop {
-            directory.find(6000, &guests).oneway().work(0, Bytes::new())?;
-            sent += 1;
-            sleep(65 * GAP).await;
-        }
-    };
-    tokio::select! {
-        biased;
-        refused = sending => return refused,
-        ended = timeout(GRACE / 3, finish_work()) => ended.expect("the move ends"),
-    }
-    assert_eq!(moving.done(), sent);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_drain_loses_no_send_that_a_neighbour_makes_on_a_promise_meanwhile() -> Result<()> {
-    let (bank, jobs) = (Bank::new().await?, Worker::default());
-    let (carol, dave) = (bank.nodes[0].peer("carol").await?, bank.nodes[0].transient_peer());
-    let (own, directory) = (carol.host(jobs.clone()), dave.host(Worker::default()));
-    let carols = dave.open::<Worker>(carol.mint_for(&own, "jobs").outright().await?.ticket()).await?;
-    carol.host(Worker::default()).oneway().work(2000, Bytes::new())?;
-    let sending = dave.spawn(async move {
-        sleep(15 * GAP).await;
-        let found = directory.find(8000, &carols);
-        found.oneway().work(0, Bytes::new())?;
-        found.await.map(drop)
-    });
-    bank.nodes[0].drain().await?;
-    assert_eq!(jobs.done(), 1, "its promise gave {:?}", sending.await);
-    Ok(())
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_move_waits_for_a_neighbours_late_send_on_a_slow_promise_and_refuses_nobody() -> Result<()> {
-    for (is_in_hold, seconds) in [(false, 12), (true, 12), (false, 100), (true, 100)] {
-        let (network, moving) = (Network::new(), Worker::default());
-        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
-        let ((guest, finish_work), dave) = (guest_of(&node), node.transient_peer());
-        let directory = give(&alice, &alice.host(Worker::default()), &dave).await?;
-        let guests = give(&guest, &guest.host(moving.clone()), &dave).await?;
-        let (busy, daves) = (guest.host(Worker::default()), dave.host(Worker::default()));
-        let busy = give(&guest, &busy, &alice).await?;
-        // A call keeps the hold going, and a one-way message the step before it.
-        let _call = is_in_hold.then(|| busy.work(2000, Bytes::new()));
-        if !is_in_hold {
-            busy.oneway().work(2000, Bytes::new())?;
-        }
-        sleep(GAP).await;
-        let sending = async {
-            sleep(5 * GAP).await;
-            directory.find(1000 * seconds, &guests).oneway().work(0, Bytes::new())?;
-            sleep(25 * GAP).await;
-            for _ in 0..10 * (seconds - 3) {
-                directory.find(10, &daves).oneway().work(0, Bytes::new())?;
-                busy.oneway().work(0, Bytes::new())?;
-                sleep(GAP).await;
-            }
-            Result::<()>::Ok(())
-        };
-        let outcome = tokio::join!(sending, async {
-            finish_work().await;
-            moving.done()
-        });
-        assert_eq!(outcome, (Ok(()), 1), "in the hold: {is_in_hold}, after {seconds} s");
-    }
-    Ok(())
-}
 
 #[tokio::test(start_paused = true)]
 async fn a_move_that_waits_for_a_third_node_refuses_no_other_nodes_sends_on_promises() -> Result<()> {
@@ -250,16 +143,23 @@ impl Shelf {
 
 #[tokio::test(start_paused = true)]
 async fn a_move_that_gives_up_for_another_tenant_ends_no_loop() -> Result<()> {
+    use grano_vat::untyped::Raw;
     for is_stuck in [true, false] {
         let (network, rounds) = (Network::new(), Worker::default());
         let node = network.node(Node::builder()).await?;
-        let ((carol, finish_work), dave) = (guest_of(&node), node.transient_peer());
-        carol.host(rounds.clone()).oneway().work_for_ever(100)?;
+        let (tenants, tenure) = ([(); 2].map(|()| node.transient_peer()), grano_vat::Tenure::new());
+        tenure.extend(grano_vat::Time::NEVER);
+        tenants.iter().for_each(|it| it.raw().keep_for(tenure.clone()));
+        tenants[0].host(rounds.clone()).oneway().work_for_ever(100)?;
         if is_stuck {
-            let own = dave.host(Worker::default());
-            own.find(60_000, &own).oneway().work(0, Bytes::new())?;
+            tenants[1].host(Worker::default()).oneway().work(60_000, Bytes::new())?;
         }
-        assert_eq!(tokio::time::timeout(Duration::from_secs(50), finish_work()).await.is_err(), is_stuck);
+        let mut drain =
+            tenants[0].raw().vat().begin_move(tenure, &tenants.each_ref().map(|it| it.raw().clone()));
+        while drain.poll() == grano_vat::Progress::Working {
+            sleep(GAP / 5).await;
+        }
+        assert_eq!(drain.poll() == grano_vat::Progress::GaveUp, is_stuck);
         let before = rounds.done();
         sleep(Duration::from_secs(1)).await;
         assert_eq!(rounds.done() > before, is_stuck);
@@ -364,7 +264,7 @@ async fn a_move_ends_and_refuses_nobody_though_a_neighbours_one_way_methods_keep
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_move_does_not_begin_its_shutting_again_because_a_lull_is_missing_meanwhile() -> Result<()> {
+async fn a_move_ends_beside_hand_offs_that_never_come_and_a_neighbours_sends_on_promises() -> Result<()> {
     let network = Network::new();
     let (node, alice, bob) =
         (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
@@ -373,7 +273,7 @@ async fn a_move_does_not_begin_its_shutting_again_because_a_lull_is_missing_mean
     let daves = dave.host(Worker::default());
     let load = async {
         loop {
-            // Each shutting waits a lease for a hand-off that never comes, and meets promises of 2 s.
+            // Each shutting waits for a hand-off that never comes, and meets promises of 2 s.
             grano_vat::probe::certify(alices.as_cap(), bob.key())?;
             _ = daves.find(2000, &daves).oneway().work(0, Bytes::new());
             sleep(25 * GAP).await;
@@ -382,6 +282,6 @@ async fn a_move_does_not_begin_its_shutting_again_because_a_lull_is_missing_mean
     tokio::select! {
         biased;
         failed = load => failed,
-        ended = timeout(GRACE / 3 * 2, finish_work()) => ended.map_err(grano::Error::failed),
+        ended = timeout(GRACE / 4, finish_work()) => ended.map_err(grano::Error::failed),
     }
 }

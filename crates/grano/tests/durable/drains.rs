@@ -134,7 +134,7 @@ async fn a_drain_waits_for_a_neighbours_send_on_a_promise_that_settles_on_its_ob
     let (own, bob) = (carol.host(jobs.clone()), bank.network.peer().await);
     let worker = dave.open::<Worker>(carol.mint_for(&own, "jobs").outright().await?.ticket()).await?;
     let directory = give(&bob, &bob.host(Worker::default()), &dave).await?;
-    directory.find(8000, &worker).oneway().work(0, Bytes::new())?;
+    directory.find(3000, &worker).oneway().work(0, Bytes::new())?;
     bank.nodes[0].drain().await?;
     assert_eq!(jobs.done(), 1);
     Ok(())

@@ -17,6 +17,7 @@ mod idling;
 mod instances;
 mod keepers;
 mod keys;
+mod late;
 mod left_forwards;
 mod loans;
 mod logs;

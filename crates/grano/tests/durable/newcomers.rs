@@ -52,7 +52,7 @@ async fn a_stop_waits_for_a_recipient_who_has_yet_to_reach_it() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_recipient_who_never_comes_delays_a_move_by_a_lease_and_has_nobody_refused() -> Result<()> {
+async fn a_recipient_who_never_comes_delays_a_move_by_four_seconds_and_has_nobody_refused() -> Result<()> {
     let network = Network::new();
     let (node, alice, bob) =
         (network.node(Node::builder()).await?, network.peer().await, network.peer().await);
@@ -61,13 +61,13 @@ async fn a_recipient_who_never_comes_delays_a_move_by_a_lease_and_has_nobody_ref
     network.cut(&bob, &carol);
     give(&bob, &bob.host(Bot), &alice).await?.review(&held).await?;
     let sending = async {
-        for _ in 0..90 {
+        for _ in 0..38 {
             held.oneway().work(0, Bytes::new())?;
             sleep(SECOND / 10).await;
         }
         Result::<_>::Ok(())
     };
-    assert_eq!(tokio::join!(timeout(11 * SECOND, finish_work()), sending), (Ok(()), Ok(())));
+    assert_eq!(tokio::join!(timeout(9 * SECOND / 2, finish_work()), sending), (Ok(()), Ok(())));
     Ok(())
 }
 

@@ -14,7 +14,7 @@ use crate::durable::leadership::group::Group;
 use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::moves::passes::send_off;
 use crate::tickets::requests::request;
-use crate::wait::until;
+use crate::wait::finish;
 
 /// From a keeper to the home: why its hand-back has been put off.
 pub(in crate::durable) const PUT_OFF: &str = "put_off";
@@ -61,13 +61,8 @@ async fn finish_work(group: &Group, term: &LeaderTerm, notice: &mut Notice, why:
         let tenants: Vec<_> = group.peers().iter().map(|peer| peer.raw().clone()).collect();
         let mut drain = group.services.core.begin_move(term.tenure.clone(), &tenants);
         earlier.take().inspect(|earlier| drain.follow(earlier));
-        let (is_drain, mut progress) = (ledger.is_draining(), Progress::Working);
-        until(|| {
-            progress = drain.poll();
-            progress != Progress::Working || is_drain && !ledger.is_draining() && !drain.has_cut()
-        })
-        .await;
-        match progress {
+        let is_drain = ledger.is_draining();
+        match finish(&mut drain, |drain| is_drain && !ledger.is_draining() && !drain.has_cut()).await {
             Progress::Done => {
                 // A keeper's peers end with its term. A home's stay.
                 if !group.is_own() {

@@ -17,7 +17,7 @@ use crate::durable::fleet::requests::{self, FLEET};
 use crate::durable::fleet::seeds::{self, ANNOUNCE};
 use crate::durable::leadership::group::{Group, Groups};
 use crate::durable::leadership::hand_over::{PUT_OFF, hear_put_off};
-use crate::durable::leadership::quorum::OUTLOOK;
+use crate::durable::leadership::quorum::{OUTLOOK, PLAN};
 use crate::durable::leadership::vigil::{self, Vigils};
 use crate::durable::leadership::{peers, removal, stays};
 use crate::durable::moves::{LOST, hear_of_losses};
@@ -37,7 +37,7 @@ const RENEW: &str = "renew";
 const LACKS_TENANT: &str = "lacks_tenant";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 20] = [
+const METHODS: [&str; 21] = [
     FLEET,
     GREET,
     ANNOUNCE,
@@ -56,6 +56,7 @@ const METHODS: [&str; 20] = [
     ROOM,
     PUT_OFF,
     OUTLOOK,
+    PLAN,
     LOST,
     LACKS_TENANT,
 ];
@@ -205,6 +206,12 @@ impl NodeBootstrap {
         self.own().services.directory.locate(contact(member)).hints
     }
 
+    fn plan(&self, from: Option<PublicKey>) -> Result<Payload> {
+        let shared = from.and_then(|from| self.groups.values().find(|group| stays::is_member(group, from)));
+        let shared = shared.ok_or_else(|| Error::refused("only a member of one of its ledgers may ask"))?;
+        data::encode(&bytes::Bytes::from(crate::durable::records::to_bytes(&shared.services.plan())))
+    }
+
     fn outlook(&self, from: Option<PublicKey>) -> Result<Payload> {
         let shared = from.and_then(|from| self.groups.values().find(|group| stays::is_member(group, from)));
         data::encode(&shared.and_then(|group| group.services.core.outlook()))
@@ -303,6 +310,7 @@ impl Servant for NodeBootstrap {
                 PUT_OFF => self.put_off(from, &call.payload),
                 LOST => hear_of_losses(&self.own().services.core, from, &call.payload),
                 OUTLOOK => self.outlook(from),
+                PLAN => self.plan(from),
                 IS_CHANGING_HANDS => self.is_changing_hands(&call.payload),
                 LACKS_TENANT => self.lacks_tenant(&call.payload),
                 ADDRESSES => self.addresses(&call.payload),

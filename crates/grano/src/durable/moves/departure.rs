@@ -25,7 +25,7 @@ use crate::durable::leadership::stays;
 use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::records::Space;
 use crate::durable::{Durable, PATIENCE};
-use crate::wait::until;
+use crate::wait::{finish, until};
 
 /// The cut comes after a pass that took no longer than this, since the last pass will take about as long.
 const SHORT_PASS: Duration = Duration::from_millis(100);
@@ -169,8 +169,7 @@ impl Departure {
         let (group, peer) = (&self.tenant.group, self.tenant.peer()?);
         let mut drain =
             group.services.core.begin_move(self.own.tenure.clone(), std::slice::from_ref(peer.raw()));
-        until(|| drain.poll() != Progress::Working || self.own.is_ended()).await;
-        match drain.poll() {
+        match finish(&mut drain, |_| self.own.is_ended()).await {
             Progress::GaveUp => Err(Error::failed(why_given_up(group, &mut drain))),
             _ if self.own.is_ended() => Err(moved()),
             _ => {

@@ -34,8 +34,8 @@ pub(in crate::durable) struct Kinds {
     open_to_saving: HashSet<&'static str>,
     /// The types whose grants other tenants may ask about.
     shown: HashSet<&'static str>,
-    /// The types whose references follow a planned move.
-    following: HashSet<&'static str>,
+    /// Whether a type's references follow a planned move, if the program has said so.
+    following: HashMap<&'static str, bool>,
     /// For each type of facet whose program has said so, the types that it leads to.
     targets: HashMap<&'static str, HashSet<&'static str>>,
     /// Why a registration cannot stand.
@@ -49,6 +49,8 @@ struct Registered {
     interface: TypeId,
     path: &'static str,
     may_be_facet: bool,
+    /// It can have no listener, who would go deaf if his reference followed a move.
+    follows_by_default: bool,
 }
 
 impl Default for Kinds {
@@ -57,7 +59,7 @@ impl Default for Kinds {
             registered: HashMap::new(),
             open_to_saving: HashSet::new(),
             shown: HashSet::new(),
-            following: HashSet::new(),
+            following: HashMap::new(),
             targets: HashMap::new(),
             conflict: None,
             restore_timeout: Duration::from_secs(25),
@@ -69,7 +71,13 @@ impl Kinds {
     pub fn register<O: Object>(&mut self, kind: Kind) {
         let (name, path) = (O::Interface::NAME, type_name::<O>());
         let may_be_facet = matches!(kind, Kind::Restored(_));
-        let registered = Registered { kind, interface: TypeId::of::<O::Interface>(), path, may_be_facet };
+        let registered = Registered {
+            kind,
+            interface: TypeId::of::<O::Interface>(),
+            path,
+            may_be_facet,
+            follows_by_default: false,
+        };
         if let Some(other) = self.registered.insert(name, registered) {
             self.conflict = Some(clash(name, other.path, path));
         }
@@ -77,7 +85,14 @@ impl Kinds {
 
     pub fn register_saved<O: Stored>(&mut self) {
         match SavedType::of::<O>(O::Interface::NAME) {
-            Ok(saved) => self.register::<O>(Kind::Saved(saved.into())),
+            Ok(saved) => {
+                self.register::<O>(Kind::Saved(saved.into()));
+                let may_have_listeners =
+                    O::SHAPE.finds(|it| it.has_unsaved) || O::Interface::takes_references();
+                self.registered
+                    .entry(O::Interface::NAME)
+                    .and_modify(|it| it.follows_by_default = !may_have_listeners);
+            }
             Err(error) => self.conflict = Some(error),
         }
     }
@@ -129,16 +144,17 @@ impl Kinds {
         self.shown.contains(&*name.type_name)
     }
 
-    pub fn let_follow<T: Interface + ?Sized>(&mut self) {
-        self.following.insert(T::NAME);
+    pub fn let_follow<T: Interface + ?Sized>(&mut self, follows: bool) {
+        self.following.insert(T::NAME, follows);
     }
 
     pub fn follows(&self, name: &ObjectName) -> bool {
-        self.following.contains(&*name.type_name)
+        let by_default = || self.registered.get(&*name.type_name).is_some_and(|it| it.follows_by_default);
+        self.following.get(&*name.type_name).copied().unwrap_or_else(by_default)
     }
 
     pub fn check(&self) -> Result<()> {
-        if let Some(name) = self.following.iter().find(|name| !self.registered.contains_key(*name)) {
+        if let Some(name) = self.following.keys().find(|name| !self.registered.contains_key(*name)) {
             let why = format!(
                 "nothing could bring a {name} back after a move: register it with `.restore(..)` or `.saved()`"
             );

@@ -61,8 +61,8 @@ fn imports(peer: &Peer) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn each_in_a_chain_of_shares_writes_after_his_giver() -> Result<()> {
-    // Each lives on one of the ring's nodes, or for 3 on a node of his own. A relay on a home meets errors (4.245).
-    let places = [[3, 3, 3], [3, 0, 3], [1, 3, 0]];
+    // Each lives on one of the ring's nodes, or for 3 on a node of his own.
+    let places = [[3, 3, 3], [3, 0, 3], [1, 3, 0], [0, 0, 1], [0, 3, 3], [3, 0, 0], [0, 0, 0], [3, 1, 3]];
     for (change, places) in [Change::Drain, Change::Move].into_iter().flat_map(|it| places.map(|at| (it, at)))
     {
         let (mut it, mut peers) = (Ring::start().await?, Vec::new());
@@ -84,12 +84,10 @@ async fn each_in_a_chain_of_shares_writes_after_his_giver() -> Result<()> {
         let (count, errors) = shares.await;
         let case = format!("{change:?} at {places:?}");
         let lines = it.open(&it.bob, "diary").await?.lines().await?;
-        assert!(errors.is_empty() || places[1] < 3, "{case}: {:?}", errors[0]);
+        assert!(errors.is_empty(), "{case}: {:?}", errors[0]);
         for number in 0..count {
             let order = Vec::from_iter(lines.iter().filter(|it| it.1 == number).map(|it| &*it.0));
-            let is_whole = order == ["alice", "relay", "bob"];
-            let is_prefix = ["alice", "relay", "bob"].starts_with(&order);
-            assert!(is_whole || is_prefix && !errors.is_empty(), "{number} in a {case}: {order:?}");
+            assert_eq!(order, ["alice", "relay", "bob"], "{number} in a {case}");
         }
     }
     Ok(())

@@ -50,6 +50,30 @@ async fn a_cluster_that_is_closed_loses_nothing() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cluster_whose_nodes_all_get_a_signal_loses_nothing() -> Result<()> {
+    let together =
+        [[0, 0, 0], [0, 20, 40], [0, 400, 400], [400, 0, 0], [0, 0, 450], [0, 450, 0], [200, 400, 0]];
+    // The second finds that no majority would be left.
+    for delays in together.into_iter().chain([[0, 3000, 6000]]) {
+        let mut it = Ring::start().await?;
+        let ticket = it.grant::<Diary>("diary").await?.into_ticket();
+        let diary = it.alice.open::<Diary>(&ticket).await?;
+        let stop = async |index: usize| {
+            sleep(SECOND + Duration::from_millis(delays[index])).await;
+            it.node(index).shutdown().await
+        };
+        let accepted = sending(&diary, async {
+            assert!(join_all((0..3).map(stop)).await.concat().is_empty(), "{delays:?}");
+            sleep(30 * SECOND).await;
+        })
+        .await;
+        assert_eq!(Ref::broken(&diary).await.lost().total(), 0, "{delays:?}");
+        assert_eq!(it.lines_after_restart(&ticket).await?, accepted, "{delays:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_a_stop_of_the_whole_cluster_loses_is_the_last_and_is_counted() -> Result<()> {
     for delays in [[0, 0, 0], [0, 20, 40], [0, 400, 400], [400, 0, 0], [0, 3000, 6000], [6000, 3000, 0]] {
         let mut it = Ring::start().await?;
