@@ -3,8 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use grano_proto::{AwaitedSender, PeerId, Standing};
+use grano_proto::{AwaitedSender, PeerId, Standing, Wait};
 
+use crate::owed::PATIENCE;
 use crate::vat::State;
 
 pub(super) const TENANTS_AT_ONCE: usize = 128;
@@ -27,7 +28,7 @@ pub(super) struct Roll {
     is_behind: bool,
     /// Some were shut and had more to send, when the others were opened.
     has_stragglers: bool,
-    /// A sender from whom nothing has come for this long is not awaited. A stop has no such limit.
+    /// A sender from whom nothing has come for this long is not awaited. A stop with no successor has no limit.
     patience: Option<Duration>,
     /// When the first pass of its kind began, and the time of the last look.
     since: Duration,
@@ -147,6 +148,11 @@ impl Roll {
     }
 
     fn is_awaited(&self, sender: &AwaitedSender) -> bool {
-        self.patience.is_none_or(|limit| sender.idle.unwrap_or(self.now - self.since) < limit)
+        self.patience.is_none_or(|limit| match sender.wait {
+            Wait::Word(idle) => idle < limit,
+            // A busy ledger always has one that never comes, and by now its other senders are being refused.
+            Wait::Recipients(age) => age < if self.shuts { limit.min(PATIENCE) } else { limit },
+            Wait::Redemption => self.now - self.since < limit,
+        })
     }
 }

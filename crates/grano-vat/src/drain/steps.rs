@@ -21,6 +21,7 @@ use crate::workers::Whole;
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
 /// How long a move waits for a silent sender, and for messages that may not be for its tenants at all.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
+const LOG_EVERY: Duration = Duration::from_millis(500);
 const LONGEST_COMMIT: Duration = Duration::from_secs(8);
 
 /// A stop, or a move of one ledger. [Poll](Self::poll) it now and then. Dropping it before its cut calls it off.
@@ -56,6 +57,8 @@ pub struct Drain {
     probes: (u32, u32, Duration),
     /// After a hold has failed, the node serves until then.
     next_hold: Duration,
+    /// When it next logs what it is waiting for.
+    next_log: Duration,
     /// The tenants that a stop no longer waits for, once its grace is over.
     abandoned: Option<BTreeSet<Option<PeerId>>>,
     outcome: Option<Progress>,
@@ -140,7 +143,7 @@ impl Drain {
         let longest_wait = LONGEST_WAIT.min(vat.config.grace / 4);
         let mut drain = Drain {
             vat: vat.clone(),
-            roll: Roll::new(state.peers_of(&extent), (!extent.is_stop()).then_some(longest_wait), now),
+            roll: Roll::new(state.peers_of(&extent), has_successor.then_some(longest_wait), now),
             unaimed: None,
             longest_wait,
             has_successor,
@@ -157,6 +160,7 @@ impl Drain {
             holders: BTreeSet::new(),
             probes: (id, id, now),
             next_hold: now,
+            next_log: now + LOG_EVERY,
             abandoned: None,
             outcome: None,
             parked: Vec::new(),
@@ -215,6 +219,10 @@ impl Drain {
                 Step::CatchUp => self.catch_up(&mut state),
                 Step::Hold => self.hold(&mut state),
             };
+        }
+        if self.outcome.is_none() && now >= self.next_log && tracing::enabled!(tracing::Level::DEBUG) {
+            self.next_log = now + LOG_EVERY;
+            self.log_wait(&mut state);
         }
         drop(state);
         if self.round != round {
@@ -276,6 +284,26 @@ impl Drain {
 
     pub(super) fn scope<'a>(&self, state: &'a mut State) -> &'a mut Scope {
         state.host.drains.iter_mut().find(|it| it.id == self.id).expect("it lasts while its drain polls")
+    }
+
+    fn log_wait(&mut self, state: &mut Whole<'_>) {
+        let &mut Scope { step, shut_since, .. } = self.scope(state);
+        let unaimed = self.unaimed.is_some() && self.awaits_unaimed(state);
+        tracing::debug!(
+            drain = self.id,
+            ?step,
+            is_shut = shut_since.is_some(),
+            behind = self.owed(state, if step == Step::Hold { u32::MAX } else { self.round }).len(),
+            senders = self.roll.senders.len(),
+            first = ?self.roll.senders.front().map(|it| (it.wait, it.unsent)),
+            unaimed,
+            gated = self.sends.sessions().count(),
+            feeds = self.awaits_feeds(state),
+            saves = self.has_errands(),
+            following = state.followers_with_sends(|it| self.extent.has(Some(it))).len(),
+            busy = self.is_busy(state, LONGEST_HOLD, &BTreeSet::new()),
+            "a stop or a move waits"
+        );
     }
 
     fn list_sends(&mut self, state: &mut Whole<'_>) {

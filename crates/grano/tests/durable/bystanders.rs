@@ -5,7 +5,7 @@ use std::time::Duration;
 use grano::testing::{Network, give};
 use grano::{Bytes, Node, Ref, Result};
 use grano_vat::untyped::AsCap;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::drains::Worker;
 use crate::stopping::{Bank, guest_of};
