@@ -897,7 +897,8 @@ async fn a_neighbours_send_on_a_slow_promise_holds_no_call_of_a_move() -> Result
     let (directory, wallet) = (carol.host(Account::default()), Wallet::default());
     let (closed, payee) =
         (directory.as_cap().pause(), give(&guest, &guest.host(wallet.clone()), &neighbour).await?);
-    give(&carol, &directory, &neighbour).await?.find(payee).oneway().credit(Bytes::new())?;
+    let found = give(&carol, &directory, &neighbour).await?.find(payee).into_ref();
+    found.oneway().credit(Bytes::new())?;
     let bystander = give(&guest, &guest.host(Account::default()), &carol).await?;
     tokio::join!(finish_work(), async {
         for _ in 0..3 {
@@ -907,7 +908,11 @@ async fn a_neighbours_send_on_a_slow_promise_holds_no_call_of_a_move() -> Result
         }
         drop(closed);
     });
-    assert_eq!(wallet.0.load(SeqCst), 1);
+    guest.raw().vat().remove_peer(guest.raw());
+    assert_eq!(
+        (Ref::flush(&found).await.map_err(|it| it.lost().not_started), wallet.0.load(SeqCst)),
+        (Err(1), 0)
+    );
     Ok(())
 }
 

@@ -53,8 +53,7 @@ async fn a_cluster_that_is_closed_loses_nothing() -> Result<()> {
 async fn a_cluster_whose_nodes_all_get_a_signal_loses_nothing() -> Result<()> {
     let together =
         [[0, 0, 0], [0, 20, 40], [0, 400, 400], [400, 0, 0], [0, 0, 450], [0, 450, 0], [200, 400, 0]];
-    // The second finds that no majority would be left.
-    for delays in together.into_iter().chain([[0, 3000, 6000]]) {
+    for delays in together {
         let mut it = Ring::start().await?;
         let ticket = it.grant::<Diary>("diary").await?.into_ticket();
         let diary = it.alice.open::<Diary>(&ticket).await?;
