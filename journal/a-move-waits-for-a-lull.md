@@ -1,5 +1,7 @@
 # A move waits for a lull
 
+[A later design](moving-without-a-lull.md) has replaced this one.
+
 **The problem.** 4.54: a neighbour's one-way message on a promise was lost if that promise settled on a moving object after the cut. [Four earlier changes](whom-a-move-refuses.md) had each lost, refused or waited.
 An outside check also had 1,643 refusals between healthy nodes during hand-backs. We wanted one rule that loses nothing, ends promptly and refuses no bystander.
 

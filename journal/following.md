@@ -2,7 +2,7 @@
 
 **The problem.** Each restart broke every live reference twice: once as its tenant left, and once as it came back. At a round trip of 60 ms, a caller who sent 200 messages a second had over a hundred calls fail and more one-way messages refused, even with `keep_open`. Whoever had his reference by a hand-off had no ticket, and lost the object for good.
 
-**The design.** A type opts in. Its holders keep each message until it has started. After the cut has committed, the host sends Moved with a sealed pass for each export. The holder shows that at the next home, and sends what she kept. [The protocol](../docs/protocol.md#following-a-move) has the rules.
+**The design.** A saved type follows if it cannot have listeners, which its shape and its methods' parameters tell. Others opt in. Its holders keep each message until it has started. After the cut has committed, the host sends Moved with a sealed pass for each export. The holder shows that at the next home, and sends what she kept. [The protocol](../docs/protocol.md#following-a-move) has the rules.
 
 ## What it gives
 
@@ -73,9 +73,7 @@ These are staged on the test network, with real ledgers and a paused clock. `gra
 ## What stands in the way
 
 - **The pause is longer than it was,** 1.0 to 1.7 s at a round trip of 60 ms. Moved names the old address, so the holder asks the old home, is turned away, and searches in steps of 250 ms. It then gets a binder, shows its pass and sends. Naming the successor in Moved is the next thing to try.
-- **Following is not the default,** even for the stock objects, since a stop of the whole cluster [loses messages](bugs/4.241-cluster-stop-loses-sends.md). A default also needs the macro to say whether a type can have listeners.
 - **A reference that came through another node's share breaks.** The giver's note is sealed over the object's old identity, so a document that was put back after a move would stay tied to its editor's access.
 - **An expiry does not follow,** since it is a time on the old node's clock.
 - **Each move adds about 400 bytes to a reference** (by the sizes of its parts), because other threads may be borrowing the steps in between. A shortcut keeps sends from walking them, and the old import is released at once.
 - **A tenant that stays behind for a second still refuses one-way messages,** also on references that follow. The hold must finish all that came before it, and only that keeps it finite. Finishing just what is under a barrier would need the host to remember each one.
-- **The lulls are still there.** A move of a tenant whose references all follow still waits for its neighbours' messages on promises.

@@ -18,3 +18,5 @@ The tests are `a_move_neither_awaits_nor_refuses_a_neighbours_sends_on_opens_and
 Two more fail by reasoning. To spare promises whose node holds nothing that moves loses a message if that node fetches the object from a third. To need no lull when nobody holds anything is safe, but helps only a tenant that nobody uses.
 
 **Test.** `a_forced_lull_spares_a_promise_whose_answer_is_lost_once_a_call_on_it_has_its_reply` in the simulator's `races/promises.rs`.
+
+**Closed.** [A move no longer waits for a lull](../moving-without-a-lull.md), so it refuses none of these. The tests are now in `durable/late.rs`.

@@ -24,4 +24,6 @@ A backlog is now let be if it moves on, waits for no promise, and its facet's pe
 `a_sender_that_says_it_has_more_keeps_a_move_waiting_only_until_it_is_revoked` in `strangers/senders.rs` shows that.
 
 **No fix can do more.** A facet whose peer holds a moving object may forward its last message there. And a liar sends the same frames as an honest holder with such a backlog. So any rule that cuts in one run loses a message in the other.
-A bound of three leases was built, and lost an honest folder's 20 messages of 20. The expected failure is `grano-known-issues/examples/case/cases/busy_facet_blocks_move.rs`.
+A bound of three leases was built, and lost an honest folder's 20 messages of 20.
+
+**Closed** by losing it in the open. [A move waits 4 s](../moving-without-a-lull.md) for a facet or for a holder who only says that she has more, and a later message is counted at its sender. The tests are in `durable/late.rs`.
