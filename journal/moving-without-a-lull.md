@@ -14,7 +14,7 @@ On 500 machines a restarted home still lacked its tenants after 22 s.
 | Neighbours' messages on promises and at facets, as they are when it has first caught up | 4 s | Nobody |
 | A holder's first answer, and her hand-offs | 4 s | Nobody |
 | A shut holder's messages | Until none has come for 4 s | The tenants' senders |
-| Her hand-offs, once she is shut | Until the last is 1 s old | The same |
+| Her hand-offs, once she is shut | Until the last is 4 s old | The same |
 | Those who send through a neighbour's facet to its objects | 4 s | The same, and those |
 | Newcomers with messages on promises | 1 s of the hold, or 3 s if one says that she has more | The same |
 
@@ -33,6 +33,6 @@ Gone are `lull`, `quiet`, `busy_facets`, the frame Lull, and two counts that wer
 | Wait again in the hold | As many are in flight at any later cut, and the tenants' callers pause meanwhile. |
 | Ask each neighbour's senders what is on its way to him | On a busy keeper nearly every neighbour holds something that moves, so by count it doubles the asking. It saved a message that was less than one trip from a facet that had never forwarded it there. Now that one is counted. |
 | Bound the wait for gates' holders too | A reference through a share does not follow yet, so there would be no cure for its loss. |
-| Give hand-offs 4 s after the shutting too | Built first. A busy ledger always has a certificate that nobody redeems, so its senders were shut for most of 4 s at each move. |
+| Give hand-offs only 1 s after the shutting | A busy ledger often has a certificate that nobody redeems, which keeps its senders shut for most of 4 s. But with 1 s, a recipient on a long, lossy path or in a brief outage lost his first messages, in two tests. |
 
 FIGURES

@@ -17,7 +17,7 @@ use crate::link::chores::Later;
 use crate::link::errands::Errands;
 use crate::link::errands::Presented;
 use crate::link::state::Link;
-use crate::node::table::Links;
+use crate::node::table::{KnownSlots, Links};
 use crate::rules::Rule;
 use crate::shared::Shared;
 use crate::shared::rota::Rest;
@@ -59,6 +59,7 @@ pub struct Endpoint<H: Host> {
     pub accounts: Lent<Accounts>,
     pub(super) node: Arc<Shared>,
     pub(super) links: Arc<Links<H>>,
+    slots: KnownSlots<H>,
     worker: WorkerId,
     pub(super) agenda: Agenda,
     /// Empty between calls, unless a simulator [holds](Self::hold_errands) them.
@@ -86,7 +87,18 @@ impl<H: Host> Endpoint<H> {
         let worker = WorkerId(node.ready.push(Default::default()).try_into().expect("there are few workers"));
         let (agenda, errands, defers_errands) = Default::default();
         let (last_tick, host, accounts) = (host.now(), Lent::new(host), Lent::new(accounts));
-        Endpoint { host, accounts, node, links, worker, agenda, errands, defers_errands, last_tick }
+        Endpoint {
+            host,
+            accounts,
+            node,
+            links,
+            slots: KnownSlots::new(),
+            worker,
+            agenda,
+            errands,
+            defers_errands,
+            last_tick,
+        }
     }
 
     #[inline]
@@ -99,11 +111,14 @@ impl<H: Host> Endpoint<H> {
     /// The steps that have been left for the link come first.
     #[inline(always)]
     pub(super) fn with<R>(&mut self, key: LinkKey, step: impl FnOnce(Option<&mut Link<H>>) -> R) -> R {
-        if self.has_company() && self.links.tray(key).has_any() && Rule::EmptyTrayFirst.holds() {
+        let is_alone = !self.has_company();
+        if !is_alone && self.links.tray(key).has_any() && Rule::EmptyTrayFirst.holds() {
             self.empty_tray(key);
         }
         self.pass_interlude();
-        let mut slot = self.links.lock(key);
+        // SAFETY: a further endpoint is made only from a borrowed one, so none appears while this is borrowed. Links
+        // are reached only through endpoints, and a step is lent none.
+        let (slot, guard) = unsafe { self.slots.slot(key, &self.links).hold(is_alone) };
         let mut loan = slot
             .as_deref_mut()
             .filter(|link| link.id.key == key)
@@ -111,8 +126,8 @@ impl<H: Host> Endpoint<H> {
         let result = step(loan.as_mut().map(|loan| &mut *loan.link));
         if loan.is_some_and(|loan| loan.link.end_step()) {
             let dismantled =
-                take_leavings(&mut slot, &mut self.agenda, &mut self.errands, || self.host.wake(self.worker));
-            drop(slot);
+                take_leavings(slot, &mut self.agenda, &mut self.errands, || self.host.wake(self.worker));
+            drop(guard);
             dismantled.into_iter().for_each(|link| self.forget(&link));
             self.carry_errands();
         }

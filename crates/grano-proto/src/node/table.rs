@@ -12,27 +12,70 @@ use crate::link::state::Link;
 use crate::link::tray::Tray;
 use crate::slab::Id;
 
+pub(super) type Contents<H> = Option<Box<Link<H>>>;
+
 /// It may hold a later link than the one that was asked for.
 pub(super) struct Slot<H: Host> {
-    link: CachePadded<Mutex<Option<Box<Link<H>>>>>,
+    link: CachePadded<Mutex<Contents<H>>>,
     /// Other workers read this for each message, so it is kept apart from the lock.
     pub tray: Arc<Tray<H>>,
 }
 
 impl<H: Host> Slot<H> {
     #[inline(always)]
-    pub fn lock(&self) -> MutexGuard<'_, Option<Box<Link<H>>>> {
+    pub fn lock(&self) -> MutexGuard<'_, Contents<H>> {
         touch(1);
         crate::spin::lock(&self.link, crate::spin::Guarded::Link)
+    }
+
+    /// The same, with the lock left out if the node `is_alone`. The guard must outlast every use of the link.
+    ///
+    /// # Safety
+    ///
+    /// If so, the caller must hold the node's only endpoint, and reach the slot in no other way meanwhile.
+    #[inline(always)]
+    #[expect(clippy::mut_from_ref, reason = "the guard or the caller vouches for it")]
+    pub unsafe fn hold(&self, is_alone: bool) -> (&mut Contents<H>, Option<MutexGuard<'_, Contents<H>>>) {
+        let guard = if is_alone {
+            touch(1);
+            None
+        } else {
+            Some(self.lock())
+        };
+        // SAFETY: either it is locked, or nobody else can get here.
+        (unsafe { &mut *self.link.data_ptr() }, guard)
     }
 }
 
 pub(super) struct Links<H: Host> {
-    slots: boxcar::Vec<Slot<H>>,
+    slots: boxcar::Vec<Arc<Slot<H>>>,
     /// The names that empty slots will have next.
     free: Mutex<Vec<LinkKey>>,
     /// Whoever makes or binds a link holds this, and takes it before any link's lock.
     pub meeting: Mutex<()>,
+}
+
+/// One worker's list of the same slots, in which it finds one in a quarter of the instructions.
+pub(super) struct KnownSlots<H: Host>(Vec<Arc<Slot<H>>>);
+
+impl<H: Host> KnownSlots<H> {
+    pub fn new() -> Self {
+        KnownSlots(Vec::new())
+    }
+
+    #[inline(always)]
+    pub fn slot(&mut self, key: LinkKey, links: &Links<H>) -> &Slot<H> {
+        if key.0.slot as usize >= self.0.len() {
+            self.learn_through(key, links);
+        }
+        &self.0[key.0.slot as usize]
+    }
+
+    /// Slots are added one at a time, so all before a link's are there.
+    #[cold]
+    fn learn_through(&mut self, key: LinkKey, links: &Links<H>) {
+        self.0.extend((self.0.len()..=key.0.slot as usize).map(|slot| links.slots[slot].clone()));
+    }
 }
 
 impl<H: Host> Links<H> {
@@ -46,7 +89,7 @@ impl<H: Host> Links<H> {
     }
 
     #[inline(always)]
-    pub fn lock(&self, key: LinkKey) -> MutexGuard<'_, Option<Box<Link<H>>>> {
+    pub fn lock(&self, key: LinkKey) -> MutexGuard<'_, Contents<H>> {
         self.slot(key).lock()
     }
 
@@ -62,7 +105,7 @@ impl<H: Host> Links<H> {
 
     /// A name that no link has had, for a slot that is empty.
     pub fn new_key(&self) -> LinkKey {
-        let empty = || Slot { link: CachePadded::default(), tray: Arc::new(Tray::new()) };
+        let empty = || Arc::new(Slot { link: CachePadded::default(), tray: Arc::new(Tray::new()) });
         let grow = || LinkKey(Id { slot: self.slots.push(empty()) as u32, generation: 0 });
         self.free.lock().pop().unwrap_or_else(grow)
     }

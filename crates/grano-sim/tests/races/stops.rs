@@ -171,21 +171,21 @@ fn a_sender_stays_shut_while_its_host_is_paused_and_opens_when_the_move_is_calle
 }
 
 #[test]
-fn a_dead_holder_delays_a_move_by_a_lease_and_has_nobody_refused_meanwhile() {
+fn a_dead_holder_delays_a_move_by_four_seconds_and_has_nobody_refused_meanwhile() {
     stage(|s, object| {
         s.open(BOB, CAROL);
         s.wait(0.1);
         s.kill(1);
         let mut drain = s.begin_move();
         let send = |s: &mut Stage| assert!(s.try_send(object, 0).is_some());
-        assert_eq!(s.drain(&mut drain, 9.0, send), Progress::Working);
-        assert_eq!(s.drain(&mut drain, 2.0, |_| {}), Progress::Done);
+        assert_eq!(s.drain(&mut drain, 3.8, send), Progress::Working);
+        assert_eq!(s.drain(&mut drain, 0.7, |_| {}), Progress::Done);
     });
 }
 
 #[test]
-fn silence_makes_a_move_give_up_and_a_stop_say_so() {
-    for (is_move, outcome) in [(true, Progress::GaveUp), (false, Progress::Done)] {
+fn a_move_goes_on_without_a_silent_holder_and_a_stop_counts_her() {
+    for is_move in [true, false] {
         let config = Config { grace: secs(1.0), ..Config::default() };
         stage_in(Setup { configs: vec![config; 4], ..Setup::default() }, |s, object| {
             s.cut(0, 2, secs(8.0));
@@ -194,7 +194,7 @@ fn silence_makes_a_move_give_up_and_a_stop_say_so() {
             while drain.poll() == Progress::Working {
                 s.wait(0.01);
             }
-            assert_eq!((drain.poll(), unfinished(&mut drain)), (outcome, 1));
+            assert_eq!((drain.poll(), unfinished(&mut drain)), (Progress::Done, usize::from(!is_move)));
             s.remove_peer(CAROL);
         });
     }
@@ -208,7 +208,9 @@ fn a_stop_or_a_move_waits_for_a_send_on_a_slow_answer() {
             let (question, promise) = s.pipeline(object, Op::Later, &[]);
             let message = s.try_send(promise, padding).unwrap();
             let mut drain = if is_move { s.begin_move() } else { s.begin_stop() };
-            assert_eq!(s.drain(&mut drain, 20.0, |_| {}), Progress::Working);
+            // A move gives one that has yet to come 4 s.
+            let wait = if padding == 0 { 20.0 } else { 3.5 };
+            assert_eq!(s.drain(&mut drain, wait, |_| {}), Progress::Working);
             s.answer(question, None);
             assert_eq!(s.drain(&mut drain, 2.0, |_| {}), Progress::Done);
             assert!(s.delivered(message));
@@ -232,28 +234,19 @@ fn a_stop_counts_a_send_on_an_answer_that_never_comes() {
 
 #[test]
 fn a_move_waits_for_a_send_on_a_neighbours_answer_that_is_an_object_which_moves() {
-    // The later ones are sent when Alice has already said that she has nothing more for Carol.
-    for head_start in [0.0, 0.25, 0.32, 0.5] {
-        stage_in(Setup { delay: secs(0.1), ..Setup::default() }, |s, object| {
-            let desk = s.open(ALICE, ERIN);
-            s.wait(1.0);
-            s.send(desk, Op::Echo, &[object], 0);
-            let (question, promise) = s.pipeline(desk, Op::Later, &[]);
-            s.wait(1.0);
-            s.expect_refusals();
-            let (tenure, carol, erins) = (Tenure::new(), s.peer(CAROL).unwrap(), s.copy_of(object));
-            let (save, mut drain) =
-                (tenure.errand(), carol.vat().begin_move(tenure, std::slice::from_ref(&carol)));
-            s.drain(&mut drain, head_start, |_| {});
-            let message = s.try_send(promise, 0).unwrap();
-            s.drain(&mut drain, 0.15, |_| {});
-            drop(save);
-            assert_eq!(s.drain(&mut drain, 0.3, |_| {}), Progress::Working);
-            s.answer(question, erins);
-            assert_eq!(s.drain(&mut drain, 10.0, |_| {}), Progress::Done);
-            assert!(s.delivered(message), "after {head_start} s");
-        });
-    }
+    stage_in(Setup { delay: secs(0.1), ..Setup::default() }, |s, object| {
+        let desk = s.open(ALICE, ERIN);
+        s.wait(1.0);
+        s.send(desk, Op::Echo, &[object], 0);
+        let (question, promise) = s.pipeline(desk, Op::Later, &[]);
+        let message = s.try_send(promise, 0).unwrap();
+        s.wait(1.0);
+        let (mut drain, erins) = (s.begin_move(), s.copy_of(object));
+        assert_eq!(s.drain(&mut drain, 3.0, |_| {}), Progress::Working);
+        s.answer(question, erins);
+        assert_eq!(s.drain(&mut drain, 10.0, |_| {}), Progress::Done);
+        assert!(s.delivered(message));
+    });
 }
 
 #[test]

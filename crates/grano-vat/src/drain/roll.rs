@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use grano_proto::{AwaitedSender, PeerId, Standing, Wait};
 
-use crate::owed::PATIENCE;
 use crate::vat::State;
 
 pub(super) const TENANTS_AT_ONCE: usize = 128;
 /// A review looks at this many senders at most, and ends once it has found `STILL_AWAITED` that have yet to finish.
-const SENDERS_AT_ONCE: usize = 4096;
+const SENDERS_AT_ONCE: usize = 1024;
 const STILL_AWAITED: usize = 512;
 
 pub(super) struct Roll {
@@ -149,9 +148,7 @@ impl Roll {
 
     fn is_awaited(&self, sender: &AwaitedSender) -> bool {
         self.patience.is_none_or(|limit| match sender.wait {
-            Wait::Word(idle) => idle < limit,
-            // A busy ledger always has one that never comes, and by now its other senders are being refused.
-            Wait::Recipients(age) => age < if self.shuts { limit.min(PATIENCE) } else { limit },
+            Wait::Word(age) | Wait::Recipients(age) => age < limit,
             Wait::Redemption => self.now - self.since < limit,
         })
     }

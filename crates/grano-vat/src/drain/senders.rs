@@ -19,6 +19,7 @@ use crate::owed::{Extent, PATIENCE, Scope, Step};
 use crate::vat::State;
 use crate::workers::Whole;
 
+const SHUT_PER_TICK: usize = 512;
 /// Between two slices of the senders that are being opened.
 const REST: Duration = Duration::from_millis(1);
 
@@ -137,7 +138,7 @@ impl Whole<'_> {
     pub(super) fn shut_some_senders_of(&mut self, extent: &Extent) {
         let peers = self.peers_of(extent);
         let (tick, mut slices) =
-            (self.host.awake.div_duration_f64(TICK) as usize, peers.chunks(TENANTS_AT_ONCE));
+            (self.host.awake.div_duration_f64(TICK) as usize, peers.chunks(SHUT_PER_TICK));
         for &peer in slices.nth(tick % slices.len().max(1)).unwrap_or_default() {
             self.ask_senders(peer, true, true);
         }

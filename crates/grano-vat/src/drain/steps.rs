@@ -21,6 +21,7 @@ use crate::workers::Whole;
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
 /// How long a move waits for a silent sender, and for messages that may not be for its tenants at all.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
+const SLICES_PER_POLL: usize = 4;
 const LOG_EVERY: Duration = Duration::from_millis(500);
 const LONGEST_COMMIT: Duration = Duration::from_secs(8);
 
@@ -185,15 +186,16 @@ impl Drain {
     /// Takes as many steps as it can.
     pub fn poll(&mut self) -> Progress {
         let vat = self.vat.clone();
-        if self.is_slicing() {
+        let mut slices = 0..SLICES_PER_POLL;
+        while self.is_slicing() {
             let mut state = vat.lock();
             // The ledger may have been lost.
-            if state.host.drains.iter().any(|it| it.id == self.id) {
-                self.roll.go_on(&mut state, self.extent.is_stop());
-                if self.is_slicing() {
-                    return Progress::Working;
-                }
+            if state.host.drains.iter().all(|it| it.id != self.id) {
+                break;
+            } else if slices.next().is_none() {
+                return Progress::Working;
             }
+            self.roll.go_on(&mut state, self.extent.is_stop());
         }
         let mut state = vat.lock_all();
         state.obey();

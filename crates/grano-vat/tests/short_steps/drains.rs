@@ -23,12 +23,14 @@ fn a_poll_costs_the_same_however_many_tenants_have_no_work() {
         roots[0].send(Payload::call("ping")).unwrap();
 
         let mut drain = vat.begin_move(Tenure::new(), &moving);
-        assert_eq!(drain.poll(), Progress::Working);
+        while drain.is_slicing() {
+            assert_eq!(drain.poll(), Progress::Working);
+        }
         let longest = longest_step(|| assert_eq!(drain.poll(), Progress::Working));
         assert_eq!(Vec::from_iter(drain.behind().iter().map(|it| it.messages)), [1]);
         drop(pause);
         net.flow();
-        assert_eq!(drain.poll(), Progress::Done);
+        assert!((0..count / 100).any(|_| drain.poll() == Progress::Done));
         longest
     });
     assert!(!has_grown(few, many), "a poll went from {few} rows to {many}");
