@@ -34,5 +34,3 @@ Gone are `lull`, `quiet`, `busy_facets`, the frame Lull, and two counts that wer
 | Ask each neighbour's senders what is on its way to him | On a busy keeper nearly every neighbour holds something that moves, so by count it doubles the asking. It saved a message that was less than one trip from a facet that had never forwarded it there. Now that one is counted. |
 | Bound the wait for gates' holders too | A reference through a share does not follow yet, so there would be no cure for its loss. |
 | Give hand-offs only 1 s after the shutting | A busy ledger often has a certificate that nobody redeems, which keeps its senders shut for most of 4 s. But with 1 s, a recipient on a long, lossy path or in a brief outage lost his first messages, in two tests. |
-
-FIGURES

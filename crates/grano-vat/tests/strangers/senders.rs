@@ -49,7 +49,7 @@ fn a_sender_that_withholds_or_falsifies_its_count_is_left_by_a_move_and_has_its_
 }
 
 #[test]
-fn a_sender_that_makes_up_certificates_or_awaits_facets_delays_a_move_by_four_seconds() {
+fn a_sender_that_makes_up_certificates_or_awaits_facets_delays_a_move_only_by_seconds() {
     for awaits_facets in [true, false] {
         let node = default_node();
         let (mut mallory, _) = meet(&node, 0);
@@ -69,7 +69,9 @@ fn a_sender_that_makes_up_certificates_or_awaits_facets_delays_a_move_by_four_se
             node.wait(TICK);
         }
         assert_eq!((drain.poll(), drain.awaited_nodes().len()), (Progress::Done, 0));
-        assert!((WAIT - TICK..WAIT + 15 * TICK).contains(&(node.vat.now() - began)), "{awaits_facets}");
+        // It can say so when it is asked, and again when it is shut.
+        let least = if awaits_facets { 2 * WAIT } else { WAIT };
+        assert!((least - 2 * TICK..least + 15 * TICK).contains(&(node.vat.now() - began)), "{awaits_facets}");
     }
 }
 
