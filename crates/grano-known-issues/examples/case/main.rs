@@ -2,7 +2,6 @@
 
 mod forwards;
 mod group;
-mod pages;
 mod ring;
 mod slow_path;
 mod stage;
