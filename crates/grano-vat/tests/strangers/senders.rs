@@ -1,4 +1,4 @@
-//! A sender that will not say that it has stopped delays a move by a lease, and no more.
+//! A sender that will not say that it has stopped delays a move by 4 s and a stop by a lease, and no more.
 
 use grano_vat::wire::Frame;
 use grano_vat::{Error, ErrorKind, Progress, TICK, Tenure};
@@ -6,14 +6,21 @@ use grano_vat::{Error, ErrorKind, Progress, TICK, Tenure};
 use crate::stranger::FIRST;
 use crate::{default_node, meet};
 
+const WAIT: std::time::Duration = std::time::Duration::from_secs(4);
+
 #[test]
-fn a_sender_that_withholds_or_falsifies_its_count_has_its_session_broken_after_a_lease() {
+fn a_sender_that_withholds_or_falsifies_its_count_is_left_by_a_move_and_has_its_session_broken_by_a_stop() {
     // Whether it answers at all, and then what it says when it is shut.
-    for (answers, count) in [(false, None), (true, None), (true, Some(None)), (true, Some(Some(1000)))] {
+    let cases = [(false, None), (true, None), (true, Some(None)), (true, Some(Some(1000)))];
+    for ((answers, count), is_move) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let node = default_node();
         let (mut mallory, _) = meet(&node, 0);
         let (began, lease) = (node.vat.now(), node.vat.config().lease);
-        let mut drain = node.vat.begin_move(Tenure::new(), &node.peers[..1]);
+        let mut drain = if is_move {
+            node.vat.begin_move(Tenure::new(), &node.peers[..1])
+        } else {
+            node.vat.begin_stop()
+        };
         let mut less = 0;
         while drain.poll() == Progress::Working {
             mallory.listen(&node);
@@ -35,13 +42,14 @@ fn a_sender_that_withholds_or_falsifies_its_count_has_its_session_broken_after_a
             node.wait(TICK);
         }
         mallory.listen(&node);
-        assert_eq!((drain.poll(), &mallory.heard.breaks[..]), (Progress::Done, &[FIRST][..]), "{count:?}");
-        assert!((lease..lease + 15 * TICK).contains(&(node.vat.now() - began)), "{count:?}");
+        let (breaks, least) = if is_move { (&[][..], WAIT) } else { (&[FIRST][..], lease) };
+        assert_eq!((drain.poll(), &mallory.heard.breaks[..]), (Progress::Done, breaks), "{count:?}");
+        assert!((least - TICK..least + 15 * TICK).contains(&(node.vat.now() - began)), "{count:?} {is_move}");
     }
 }
 
 #[test]
-fn a_sender_that_makes_up_certificates_delays_a_move_by_a_lease_and_one_that_awaits_facets_is_named() {
+fn a_sender_that_makes_up_certificates_or_awaits_facets_delays_a_move_only_by_seconds() {
     for awaits_facets in [true, false] {
         let node = default_node();
         let (mut mallory, _) = meet(&node, 0);
@@ -60,22 +68,22 @@ fn a_sender_that_makes_up_certificates_delays_a_move_by_a_lease_and_one_that_awa
             assert!(mallory.send(&node));
             node.wait(TICK);
         }
-        let (outcome, least) =
-            if awaits_facets { (Progress::GaveUp, config.grace) } else { (Progress::Done, config.lease) };
-        assert_eq!((drain.poll(), drain.awaited_nodes().len()), (outcome, awaits_facets.into()));
-        assert!((least..least + 15 * TICK).contains(&(node.vat.now() - began)), "{awaits_facets}");
+        assert_eq!((drain.poll(), drain.awaited_nodes().len()), (Progress::Done, 0));
+        // It can say so when it is asked, and again when it is shut.
+        let least = if awaits_facets { 2 * WAIT } else { WAIT };
+        assert!((least - 2 * TICK..least + 15 * TICK).contains(&(node.vat.now() - began)), "{awaits_facets}");
     }
 }
 
 #[test]
-fn a_sender_that_says_it_has_more_keeps_a_move_waiting_only_until_it_is_revoked() {
+fn a_sender_that_says_it_has_more_keeps_a_stop_waiting_only_until_it_is_revoked() {
     let node = default_node();
     let (mut mallory, first) = meet(&node, 0);
     crate::fetch(&node, &mut mallory, first, "share");
     mallory.write(&Frame::Release { export: first.export, count: 1 }, true);
     assert!(mallory.send(&node));
     let revocation = node.vat.now() + 2 * node.vat.config().lease;
-    let mut drain = node.vat.begin_move(Tenure::new(), &node.peers[..1]);
+    let mut drain = node.vat.begin_stop();
     while drain.poll() == Progress::Working {
         mallory.listen(&node);
         if let Some(&(number, is_shut)) = mallory.heard.shuts.last() {
