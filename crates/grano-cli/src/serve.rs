@@ -155,6 +155,10 @@ async fn run_until_stopped(
     let Started { host, key, mut restarts } = started;
     let (mut tasks, mut restart, mut own_failure) = (JoinSet::new(), None, None);
     tasks.spawn(follow_fleet_file(host.clone()));
+    if let Some(collector) = host.config.otlp.clone() {
+        let spans = host.node.record_spans(host.config.trace_every);
+        tasks.spawn(monitor::otlp::export(spans, host.node.key(), collector));
+    }
     let stop = tokio::select! {
         failure = serve(&host, &key, hooks, &mut tasks, output) => Err(failure),
         failure = hooks.work(&host.node) => {

@@ -126,3 +126,20 @@ fn a_retirement_that_nobody_has_heard_of_fails_until_it_is_repeated() {
     eventually("it is told", || site.run(&retire).code == 0);
     assert!(!lists(&site, 0, &key(&site, 1)));
 }
+
+#[test]
+fn a_tree_is_gathered_by_a_seed_or_without_one_and_names_the_silent() {
+    let mut site = fleet(8, false);
+    let [sixth, eighth] = [5, 7].map(|node| key(&site, node));
+    site.furnish("node6", "dave", "document", "notes");
+    std::thread::sleep(SETTLED);
+    let links = |site: &Site| site.run("-c node6 status --json").json()["links"].to_string();
+    assert!(site.run("-c node6 ticket tree dave").text().contains("notes"));
+    assert!(!links(&site).contains(&sixth));
+
+    site.stop(7, Signal::KILL);
+    site.run("-c node6 ticket tree dave").fails(1, &format!("re-shares: node {eighth} has not answered"));
+    (0..5).for_each(|node| site.stop(node, Signal::KILL));
+    let why = site.run("-c node6 ticket tree dave").fails(1, &eighth);
+    assert!((0..5).all(|node| why.contains(&key(&site, node))) && !why.contains(&sixth), "{why}");
+}

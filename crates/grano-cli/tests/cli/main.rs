@@ -35,4 +35,5 @@ mod site;
 mod stock;
 mod targets;
 mod tenants;
+mod traces;
 mod upgrades;

@@ -123,11 +123,12 @@ pub(crate) fn open<'a>(
         through_gates: _until_started,
         handed,
         number,
+        arrived,
         ..
     } = delivery;
     let (cost, mut from, mut provenance) = (payload.cost(), ObjectId::default(), None);
     let mut permit = Permit::default();
-    let (stake, is_for_share, responder, origin, options, underway);
+    let (stake, is_for_share, responder, origin, mut options, underway);
     match source {
         Source::Remote(session, receipt) => {
             let question = receipt.is_call.then_some(receipt.number);
@@ -172,10 +173,12 @@ pub(crate) fn open<'a>(
     }
     let (wants_reply, cost) = (responder.wants_reply(), cost as u32);
     let came = Came { stake, is_for_share, wants_reply, cost, handed, from, posted: number };
+    let span = state.host.open_span((&target, &payload, arrived), &mut options);
     let context = &mut Some(Context::Turn(Turn {
         target,
         origin,
         options,
+        span,
         permit,
         tally: Tally::new(came, provenance, token),
     }));

@@ -26,6 +26,7 @@ impl Endings {
 }
 
 fn count(method: &str, counter: fn(&mut MethodStats) -> &mut u64) {
+    turn::with_turn(|turn| turn.span.as_ref().map(|span| span.has_failed.store(true, Relaxed)));
     let Some(peer) = turn::peer() else { return };
     let mut methods = peer.vat.common.endings.methods.lock();
     match methods.get_mut(method) {

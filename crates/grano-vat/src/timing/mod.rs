@@ -7,6 +7,7 @@ mod endings;
 mod report;
 mod sample;
 mod slow;
+mod spans;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -20,6 +21,8 @@ pub use self::endings::{note_error, note_panic};
 pub use self::report::{CallStats, MethodStats, Times};
 use self::sample::Sampler;
 use self::slow::{Hold, Holds, Logged};
+pub(crate) use self::spans::OpenSpan;
+pub use self::spans::{Span, Spans};
 use crate::cap::Method;
 use crate::vat::Tables;
 
@@ -54,7 +57,7 @@ thread_local! {
 /// Every job says this, before it runs any of the program's code.
 #[inline(always)]
 pub(crate) fn set_method(method: Option<Named>) {
-    LATEST.set(method);
+    LATEST.with(|latest| latest.set(method));
 }
 
 /// An async method that has started.

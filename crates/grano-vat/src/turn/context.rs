@@ -47,6 +47,7 @@ pub(crate) struct Turn {
     pub target: Cap,
     pub origin: Origin,
     pub options: Option<Box<CallOptions>>,
+    pub span: Option<Box<crate::timing::OpenSpan>>,
     pub permit: grano_proto::Permit,
     pub tally: Tally,
 }

@@ -330,6 +330,14 @@ impl Node {
         self.raw().call_stats()
     }
 
+    /// Records a [`Span`](crate::Span) for each method that serves a sampled [trace](crate::CallOptions::trace), from now on.
+    ///
+    /// With `begin_every`, the node also begins a trace that often, at a message that has none. A later call gives the
+    /// same spans, and changes nothing.
+    pub fn record_spans(&self, begin_every: Option<std::time::Duration>) -> std::sync::Arc<crate::Spans> {
+        self.raw().record_spans(begin_every)
+    }
+
     /// The state of each link to another node.
     pub fn link_stats(&self) -> Vec<LinkStats> {
         self.raw().link_stats()

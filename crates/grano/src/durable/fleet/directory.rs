@@ -34,6 +34,8 @@ pub(in crate::durable) struct Directory {
     own: PublicKey,
     pub fleet: watch::Sender<Fleet>,
     pub(super) history: History,
+    /// The seed that has last answered this node. It has links to the whole fleet, since each node asks it.
+    pub live_seed: Mutex<Option<Contact>>,
     pub answerer: Mutex<Option<Answerer>>,
     /// How often each seed has greeted this node, as it does whenever it starts.
     pub(super) greetings: Mutex<BTreeMap<PublicKey, u64>>,
@@ -85,6 +87,7 @@ impl Directory {
             own,
             fleet,
             history: History::load(settings.data_dir()),
+            live_seed: Mutex::default(),
             answerer: Mutex::default(),
             greetings: Mutex::default(),
             expects_fleet: settings.expects_fleet,

@@ -58,7 +58,7 @@ impl Fleet {
         self.everyone().map(|node| node.key).collect()
     }
 
-    fn is_seed(&self, key: PublicKey) -> bool {
+    pub(super) fn is_seed(&self, key: PublicKey) -> bool {
         self.seeds.iter().any(|seed| seed.key == key)
     }
 

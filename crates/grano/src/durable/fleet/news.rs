@@ -31,7 +31,10 @@ pub(in crate::durable) async fn keep_up(groups: &Arc<Groups>) {
     for round in usize::from(services.key.0[0]).. {
         drop(fleet.wait_for(|fleet| services.recorder.is_some() && fleet.has(services.key)).await);
         for node in whom_to_ask(services, round) {
-            match compare_with(groups, &node).await {
+            let outcome = compare_with(groups, &node).await;
+            let is_live_seed = outcome.is_ok() && fleet.borrow().is_seed(node.key);
+            *services.directory.live_seed.lock() = is_live_seed.then_some(node);
+            match outcome {
                 Ok(Ok(())) => has_warned = false,
                 Ok(Err(_)) if std::mem::replace(&mut has_warned, true) => {}
                 Ok(Err(error)) => {

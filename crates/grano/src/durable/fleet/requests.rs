@@ -64,6 +64,8 @@ pub(in crate::durable) enum Request {
     List,
     Program(Vec<u8>),
     Reshares(HashSet<PublicKey>),
+    /// To a seed, which asks everybody.
+    AllReshares(HashSet<PublicKey>),
     Trace(PublicKey),
     Revive {
         tenant: PublicKey,
@@ -146,6 +148,7 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Arriving(source) => to_bytes(&retirement::arriving(groups, source)?),
             Request::Bequeath(removals) => to_bytes(&bequests::inherit(own, removals).await?),
             Request::Reshares(hosts) => to_bytes(&grants::reshares(groups, hosts).await?),
+            Request::AllReshares(hosts) => to_bytes(&grants::all_reshares(groups, hosts).await),
             Request::IsListed => to_bytes(&()),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
             Request::Changed(node, change) => to_bytes(&news::hear(groups, node, change).await?),

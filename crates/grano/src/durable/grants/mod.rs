@@ -41,7 +41,7 @@ pub use self::mint::{Decided, Grant, Mint, Undecided};
 pub(super) use self::parents::{Parents, SavedAccess};
 pub(super) use self::quota::Root;
 pub(super) use self::remote::{RemoteParent, Signet, TenantsNotary, answer_holder, has_ended};
-pub(super) use self::reshares::reshares;
+pub(super) use self::reshares::{all_reshares, reshares};
 pub use self::tree::{GrantTree, GrantTreeEntry};
 pub(super) use self::upgrade::bring_up_to_date;
 use super::slots::Slots;

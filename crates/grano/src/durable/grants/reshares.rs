@@ -2,7 +2,7 @@
 //!
 //! A parent's ledger has no record of such a child, so every ledger of the fleet is asked. Others leave [stubs](super::stubs).
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use grano_vat::{Error, PublicKey, Result};
@@ -51,6 +51,30 @@ pub(in crate::durable) async fn reshares(
         findings.extend(group.is_leased(&ledgers).then_some((group.home, finding)));
     }
     Ok(Answer::new(groups, findings.into_iter().collect()))
+}
+
+/// By each ledger's home, and then which nodes have not answered.
+type Findings = (BTreeMap<PublicKey, Finding>, Option<String>);
+
+pub(in crate::durable) async fn all_reshares(groups: &Arc<Groups>, hosts: HashSet<PublicKey>) -> Findings {
+    let mut canvass = Canvass::new(groups);
+    match canvass.round(|| Request::Reshares(hosts.clone()), PATIENCE, |_| Need::Answer).await {
+        Ok(census) => (census.into_findings(), None),
+        Err(gaps) => (canvass.into_incomplete(), Some(format!("{gaps} has not answered"))),
+    }
+}
+
+/// Through a seed if it can, since meeting a node takes ten times the bytes of asking it.
+async fn ask_fleet(groups: Arc<Groups>, hosts: HashSet<PublicKey>) -> Result<Findings> {
+    let services = &groups.own.services;
+    let is_seed = services.directory.fleet.borrow().is_seed(services.key);
+    let seed = services.directory.live_seed.lock().clone().filter(|_| !is_seed);
+    if let Some(seed) = seed
+        && let Ok(findings) = groups.ask(&seed, Request::AllReshares(hosts.clone())).await
+    {
+        return Ok(findings);
+    }
+    Ok(all_reshares(&groups, hosts).await)
 }
 
 /// Puts other ledgers' branches into a walk through this one's grants.
@@ -126,18 +150,10 @@ impl Grafter {
     async fn ask(&mut self) -> Result<()> {
         let hosts = &HashSet::from_iter(self.waiting.iter().filter(|it| !it.is_outside).map(|it| it.host))
             - &self.asked;
-        let (services, question) = (self.tenant.services(), hosts.clone());
-        let stopped = || Error::not_delivered("the node has stopped, or left its fleet");
-        let mut canvass = Canvass::<Finding>::of(services).ok_or_else(stopped)?;
-        let asking = async move {
-            let census =
-                canvass.round(|| Request::Reshares(question.clone()), PATIENCE, |_| Need::Answer).await;
-            Ok(match census {
-                Ok(census) => (census.into_findings(), None),
-                Err(gaps) => (canvass.into_incomplete(), Some(format!("{gaps} has not answered"))),
-            })
-        };
-        let ((findings, silent), mut said) = (services.spawn(asking).await?, None);
+        let services = self.tenant.services();
+        let groups = services.groups.get().and_then(std::sync::Weak::upgrade);
+        let groups = groups.ok_or_else(|| Error::not_delivered("the node has stopped"))?;
+        let ((findings, silent), mut said) = (services.spawn(ask_fleet(groups, hosts.clone())).await?, None);
         for (node, (all, why)) in findings {
             said = said.or(why.map(|why| format!("node {node} says that {why}")));
             for branch in all.chunk_by(|_, it| it.depth > 0) {
