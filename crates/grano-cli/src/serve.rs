@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use grano::internals::redact;
-use grano::{Node, NodeBuilder, Peer, SecretKey};
+use grano::{FleetChange, Node, NodeBuilder, Peer, SecretKey};
 use grano_ocapn::Ocapn;
 use grano_vat::untyped::Raw;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -280,7 +280,13 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
     }
     let files = config.clone();
     builder = builder.on_fleet_change(move |change| {
-        tracing::info!(?change, "the fleet changes this node's settings");
+        match &change {
+            // The list may have a thousand nodes.
+            FleetChange::Fleet(fleet) => {
+                tracing::info!(nodes = fleet.everyone().count(), "the fleet changes")
+            }
+            change => tracing::info!(?change, "the fleet changes this node's settings"),
+        }
         files.save_change(&change).map_err(|failure| grano::Error::failed(failure.message))
     });
     for address in &config.advertise {

@@ -18,9 +18,7 @@ pub(crate) struct Summary {
     pub trouble: Option<String>,
     /// Nodes that list the same fleet have the same one.
     pub fleet: String,
-    /// The homes of the ledgers that it is a member of.
-    pub ledgers: Vec<String>,
-    /// Their other members.
+    /// The other members of its ledgers.
     pub partners: Vec<String>,
     pub tenants: u64,
     pub links: u64,
@@ -61,7 +59,6 @@ impl Monitor {
             uptime_s: self.started.elapsed().as_secs_f64(),
             trouble: self.trouble(),
             fleet: format!("{:032x}", node.fleet().fingerprint()),
-            ledgers: ledgers.iter().map(|ledger| ledger.home.to_string()).collect(),
             partners: partners.iter().map(ToString::to_string).collect(),
             tenants: tenants.len() as u64,
             links: stats.links as u64,
