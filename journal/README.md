@@ -93,6 +93,10 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [References follow a planned move](following.md)
 - [Only a grant's host says whether it is closed](who-judges-a-grant.md)
 - [A restored tenant is served only after a census](asking-the-fleet.md)
+- [Membership heals, and has no master](membership-without-a-master.md)
+- [One view of the fleet, and a rolling restart](one-view-of-the-fleet.md)
+- [Timing every method for about 1%](timing-methods.md)
+- [Spans, without the OpenTelemetry crates](spans.md)
 - [A stop counts the messages on a promise that breaks](stop-counts-broken-promises.md)
 - [Whom a move refuses](whom-a-move-refuses.md)
 - [A move waits for a lull](a-move-waits-for-a-lull.md)

@@ -14,7 +14,7 @@ A fleet that is configured and missing is unknown, not empty. A force excuses on
 | Let a ledger's force excuse nobody | An operator whose keepers are gone would have to say so twice. |
 | **Ask the union of all lists** | Chosen. |
 
-**Cost.** Each answer has the whole list, about 50 bytes a node. One node that still lists a retired one blocks restores, and the refusal names both.
+**Cost.** Each answer had the whole list, about 50 bytes a node, and now has [its fingerprint](membership-without-a-master.md#a-tree-that-moves-little). One node that still lists a retired one blocks restores, and the refusal names both.
 A recovery may need a second force. A program that calls `set_fleet` only after its start must say `expect_fleet`.
 
 **Limits.** A tenant can still get two homes if it lives on a node that the operator has given up on, or that no answering node lists. Existing double homes are not found, since nothing knows whose writes should win.
