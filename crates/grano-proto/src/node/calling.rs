@@ -7,6 +7,7 @@ use crate::duty::Duty;
 use crate::errors::link_ended;
 use crate::host::{Host, Message};
 use crate::ids::{Import, Lane, LinkId, PeerId, SessionId};
+use crate::link::notices::Dropped;
 use crate::node::endpoint::Endpoint;
 
 impl<H: Host> Endpoint<H> {
@@ -17,7 +18,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Asks to be told once none of a guard's messages can start. Returns whether all have been written. Unless it
     /// `drops` them, it asks nothing until then.
-    pub fn recall(&mut self, session: SessionId, guard: GuardId, drops: bool) -> bool {
+    pub fn recall(&mut self, session: SessionId, guard: GuardId, drops: Option<Dropped>) -> bool {
         self.on(session.link, |link| link.recall(session, guard, drops)).unwrap_or(true)
     }
 
@@ -32,19 +33,35 @@ impl<H: Host> Endpoint<H> {
     }
 
     /// Sends a message to an import, of which `target` is a handle. Returns its number, or gives it back.
+    #[inline(always)]
     pub fn send(
         &mut self,
         import: Import,
         target: &H::Cap,
         message: Message<H>,
     ) -> Result<u64, (Message<H>, Error)> {
+        let mut unsent = Some(message);
+        match self.send_in_place(import, target, &mut unsent) {
+            Ok(number) => {
+                // It is empty, which the compiler cannot see.
+                std::mem::forget(unsent);
+                Ok(number)
+            }
+            Err(error) => Err((unsent.expect("one that is refused is left"), error)),
+        }
+    }
+
+    #[inline(never)]
+    fn send_in_place(
+        &mut self,
+        import: Import,
+        target: &H::Cap,
+        unsent: &mut Option<Message<H>>,
+    ) -> Result<u64> {
         self.with(
             import.session.link,
             #[inline(always)]
-            |link| match link {
-                Some(link) => link.send(import, target, message),
-                None => Err((message, link_ended())),
-            },
+            |link| link.ok_or_else(link_ended)?.send(import, target, unsent),
         )
     }
 
