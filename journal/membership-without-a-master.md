@@ -35,7 +35,20 @@ One race turned up in reading. The command's node reads its file every 5 s, and 
 
 500 node processes with keepers, on 10 cores, with `--release` builds and data in memory. One run each, beside other work. Five were killed, one of them a seed (seeds 53801 and 53802 chose the rest).
 
-TABLE
+| | Before, cbb0bd26 | 82555d6e | 3c919b97, through a seed |
+|---|---|---|---|
+| Bytes at the node, in and out, for a first tree | 25 MB | 2.7 MB | 0.09 MB |
+| For a second | 44 MB | 0.20 MB | 0.03 MB |
+| The same two at all five seeds, with their other traffic | | | 0.37 and 0.25 MB |
+| A tree with five dead, whose keepers answer | 8.4 s | 8.7 s | 5.9 s |
+| `fleet add` | Fails after 11.8 s | 5.1 s | 3.3 s |
+| `fleet retire` | Fails after 14.2 s | 6.9 s | 5.9 s |
+| From their start until all five list the new fleet | Not in 12 s | 0.24 s | 0.09 s |
+| An idle seed, in percent of a core | 0.56 | 1.43 | 2.12 |
+| Any other idle node | 0.80 | 0.81 | 0.79 |
+
+The first two columns had one seed for the choice, and ran the tree with five dead beside the `add`. It then failed in both, and named the newcomer, which had yet to start.
+Why the old build's second tree cost more than its first was not traced. The seeds' extra work is the price: each is asked 33 times a second at this size.
 
 ## What stands in the way
 

@@ -31,7 +31,8 @@ Instructions for each operation, by `grano-instructions` in `--release` builds:
 | Local call | 6,171 | 6,230 | 1.0% |
 | Lone share | 439,925 | 440,750 | 0.2% |
 
-The estimate had been 25 for a message, and it was 60. Of those, 16 were a thread-local's setter that was not inlined, and 2 were the counting itself. NEWINSTR
+The estimate had been 25 for a message, and it was 60. Only 2 of those are the counting itself. 16 were in a thread-local's setter that was not inlined, but inlining it seems to have gained little:
+with that, and the test for [spans](spans.md), 3c919b97 takes 9,023 for a one-way message and 82,422 for a share. The rest is in the turn's own function, which keeps more values across the method.
 
 The same two builds ran `brindlewood` at half its rates, with six nodes and a tenth of its objects, on 10 cores beside other work:
 
