@@ -2,14 +2,11 @@
 
 mod forwards;
 mod group;
-mod pages;
 mod ring;
 mod slow_path;
 mod stage;
 
 mod cases {
-    pub mod busy_facet_blocks_move;
-    pub mod cluster_stop_loses_sends;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
     pub mod empty_objects_fill_memory;
@@ -17,7 +14,6 @@ mod cases {
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
-    pub mod move_refuses_bystander;
     pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
@@ -33,8 +29,6 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
-        "busy_facet_blocks_move" => finish(virtual_time()?, busy_facet_blocks_move::run()),
-        "cluster_stop_loses_sends" => finish(virtual_time()?, cluster_stop_loses_sends::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
@@ -42,7 +36,6 @@ fn main() -> Fallible<()> {
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
-        "move_refuses_bystander" => finish(virtual_time()?, move_refuses_bystander::run()),
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())
         }

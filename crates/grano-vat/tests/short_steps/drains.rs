@@ -23,12 +23,14 @@ fn a_poll_costs_the_same_however_many_tenants_have_no_work() {
         roots[0].send(Payload::call("ping")).unwrap();
 
         let mut drain = vat.begin_move(Tenure::new(), &moving);
-        assert_eq!(drain.poll(), Progress::Working);
+        while drain.is_slicing() {
+            assert_eq!(drain.poll(), Progress::Working);
+        }
         let longest = longest_step(|| assert_eq!(drain.poll(), Progress::Working));
         assert_eq!(Vec::from_iter(drain.behind().iter().map(|it| it.messages)), [1]);
         drop(pause);
         net.flow();
-        assert_eq!(drain.poll(), Progress::Done);
+        assert!((0..count / 100).any(|_| drain.poll() == Progress::Done));
         longest
     });
     assert!(!has_grown(few, many), "a poll went from {few} rows to {many}");
@@ -66,4 +68,28 @@ fn a_tick_in_a_hold_costs_the_same_however_many_tenants_move() {
         longest_step(|| vat.tick())
     });
     assert!(!has_grown(few, many), "a tick went from {few} rows to {many}");
+}
+
+#[test]
+fn asking_and_shutting_the_senders_take_steps_of_one_size_however_many_tenants_move() {
+    let [few, many] = [512, 2048].map(|count| {
+        let mut net = Net::new();
+        let (user, tenants) = ([net.peer(GATEWAY)], net.peers(HOST, count));
+        let docs = Vec::from_iter(tenants.iter().flat_map(|tenant| net.ask_each(&user, tenant, "new")));
+        let (vat, mut drain) = (net.nodes[HOST].vat.clone(), None);
+        let mut longest = longest_step(|| drain = Some(vat.begin_move(Tenure::new(), &tenants)));
+        let mut drain = drain.unwrap();
+        for _asks_then_shuts in 0..2 {
+            net.flow();
+            longest = longest.max(longest_step(|| (0..20).for_each(|_| _ = drain.poll())));
+        }
+        net.flow();
+        assert!(docs.iter().all(|doc| doc.send(Payload::call("ping")).is_err()), "some sender is open");
+        assert!((0..100).any(|_| {
+            net.flow();
+            drain.poll() == Progress::Done
+        }));
+        longest
+    });
+    assert!(!has_grown(few, many), "a step went from {few} rows to {many}");
 }
