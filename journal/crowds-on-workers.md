@@ -38,7 +38,20 @@ The datagram that opens one is kept unread until it has moved, because it brings
 - **Later.** Those who were put off returned 5,000 a second, whatever the node could take, so most were refused three times. They now return at the measured pace. That first made things worse, from 5.8 to 6.8 s: the schedule filled sooner, and a few were sent to the far end while the node idled. It now fills all 7 s first.
 - **Over a WebSocket,** there are no cookies, copies of the handshake or lone acknowledgements. On one core these and the hold gained only 18.9 to 17.2 s.
 
-RESULTS
+## Results
+
+The node has four threads and four cores. Clients arrive at 5,000 a second, and then make 2,000 shares a second.
+
+| | Build, seed | All are in after | Share p50 | p99 | The clients' own lateness, p99 |
+|---|---|---|---|---|---|
+| 18,000 WebSockets, with links dealt among three workers only, and 10 lines a second | `852ff4f9`, 53703 | 8.5 s | 5.2 ms | 207 ms | 5 ms |
+| With four, no hold, a queue for heartbeats, pushed lines, and ports for the benchmark | `fecf057a`, 53704 | 5.8 s | 3.9 ms | 63 ms | 11 ms |
+| With the first datagram moved and reading on the tick; no lines | `93ec0194`, 53707 | 6.8 s | 2.8 ms | 28 ms | 20 ms |
+| 40,000 over UDP, no lines | `cbb0bd26`, 53706 | Never | | | 1,737 ms |
+| The same. 20 links broke, while the benchmark was 1.6 s late. | `fecf057a`, 53706 | 15.3 s | 6.5 ms | 112 ms | 40 ms |
+| The same, with the benchmark's timers mended too | `93ec0194`, 53706 | 8.2 s | 3.0 ms | 32 ms | 23 ms |
+
+At `93ec0194`, 50,000 followers over UDP were in after 10.5 s, and all back 19.7 s after a kill (seed 53708). Most changes were measured in groups, so their own gains are not known.
 
 ## What stands in the way
 
