@@ -131,6 +131,8 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Workers: one node on several cores](workers.md)
 - [No worker waits for another](link-owners.md)
 - [When a second worker joins](when-workers-join.md)
+- [A calm node keeps one worker](calm-nodes-keep-one-worker.md)
+- [Fewer moves, atomic steps and multiplications](fewer-moves-and-atomics.md)
 - [Experiments that are only in the history](last-experiments.md)
 - [One owner for the sockets](one-owner-for-sockets.md)
 - [Keeping computing methods to `threads`](computing-methods.md)
