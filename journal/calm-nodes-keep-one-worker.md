@@ -4,7 +4,7 @@
 
 In one quiet run, the calm main job took [13 to 15% more cores](credit-and-owners-beside-0.5.0.md) than 0.5.0. The goal was a quarter fewer. Instructions had risen by only 1 to 4%.
 
-All runs here are of seven of `brindlewood`'s nodes at their usual rates, with half their objects: 210,000 messages and 14,600 shares a second, for 12 s. They had ten cores of a virtual machine whose other cores were compiling.
+All runs here are of seven of `brindlewood`'s nodes at their usual rates, with half their objects and under a third of their tickets: 210,000 messages and 14,600 shares a second, for 12 s. They had ten cores of a virtual machine whose other cores were compiling.
 The builds are incremental `--release` ones. The machine has no hardware counters, so profiles sample its clock. Every run was valid.
 
 ## Where the time goes
@@ -24,10 +24,10 @@ The limit is the [roof](../docs/performance.md#beside-the-roof), which is 0.35 c
 | Starting turns, and replying | 0.23 and 0.11 | | |
 | Tickets; sealing batches | 0.12; 0.10 | | |
 
-A share took 1.7 ms, and the slowest 1% over 3.9: 0.65 and 2.05 ms to Bob, and 0.97 and 2.6 from there. Most of that is waiting for the four ticks of 400 µs on its way.
-No line of grano's has 1%. The largest are waits for memory: prefetches that queue behind each other (1.4% in all), and the pointers to rows in slabs (about 2%).
+A share took 1.7 ms, and the slowest 1% over 3.9: 0.65 and 2.05 ms to Bob, and 0.97 and 2.6 from there. It may wait for four ticks of 400 µs on its way.
+No line of grano's has 1%. The largest are waits for memory: prefetches that queue behind each other (1.4% in all), and rows in slabs (3%).
 
-**A node takes 0.60 of a core with one worker, and 0.83 to 0.90 with two.** The second brings its own ticks, and half of the sends and replies cross between cores. These are thousandths of a core, by the code that was running.
+**A node takes 0.60 of a core with one worker, and 0.83 to 0.90 with two.** The second brings its own ticks, and messages and replies cross between cores. These are thousandths of a core, by the code that was running.
 
 | | Vat | Protocol | Kernel | Runtime and transport | Allocator and libc | All |
 |---|---|---|---|---|---|---|

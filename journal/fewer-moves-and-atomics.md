@@ -67,7 +67,7 @@ A time limit ended that before the third round. Erlang was not run.
 
 ## What stands in the way
 
-- About 2,900 of a call's instructions are its bytes in the cipher, hashes, parity and copies, and 750 its seven allocations.
+- About 2,000 of a call's instructions are its bytes in the cipher, hashes, parity and copies, and 750 its seven allocations.
 - A message in a mailbox is over 128 bytes, so each of its five moves calls `memcpy`. Only a smaller `Payload`, which is public, would change that.
 - A share still parks at its giver (2,300 instructions) and at its host, and makes 43 allocations (5,500). Together those are under 2% of the main job, whose shares wait for memory and for cold code.
 - A turn reads the clock twice, and takes and gives back its target, its session, its gates and its servant: ten atomic steps, each of which a promise needs.
