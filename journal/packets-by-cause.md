@@ -52,11 +52,11 @@ Each row is a test on virtual time.
 
 | Change | Before | After | Its cost |
 |---|---|---|---|
-| Credit joins any batch once a sixteenth is used. The first Admit waits for one too. | A packet for each 16 messages | 0 | An Admit's 8 bytes, four times as often |
+| Credit joins any batch once a sixteenth is used. The first Admit waits for one too. | 17 packets for 400 messages | 0 | An Admit's 8 bytes, four times as often |
 | A hand-off with no call, whose copy has been seen to work, is acknowledged by the next echo. | 20 acknowledgements for 20 | 0 | If both are lost it takes 1.5 s, and not 0.1. |
 | So is a one-way message on a path that has proved clean. | 3 packets, with a heartbeat | 2 | The same |
 | One lost heartbeat no longer quickens a link for a minute. | 63 packets in 30 s | 27, where 26 is usual | None on a short path. A long one is now [always kept fresh](bugs/10.31-repeated-outages.md). |
-| A link with only a few datagrams at a time probes for a larger size once in 32. | Four probes after the first long reply | None for 15 replies of 2 kB | A message of 1.2 to 1.4 kB takes two datagrams for longer. |
+| A link with only a few datagrams at a time probes for a larger size once in 32. | 53 datagrams for 15 calls with replies of 2 kB | 45 | A message of 1.2 to 1.4 kB takes two datagrams for longer. |
 
 **Trusting a copy needs evidence,** since a burst takes both. A memory of 30 s would not do: a node with few shares forgets each failure before the next, and would be late for all of them.
 So a node counts. It trusts parity after 256 such datagrams in a row have needed no repair. If a part f fails, the part that is late is f·e^(−256f), which is never over one in 700.
@@ -109,7 +109,7 @@ A packet takes 12,500 in an incremental release build.
 | 2,150 | 5,000 | 4,200 | 1,150 |
 
 The [earlier figure](cheaper-shares-and-packets.md#what-stands-in-the-way) of 4,300 for the cipher was for both of a call's packets. No function has over 600.
-We shortened four of the transport's, for an estimated 300, which was not counted. The main job sends 40,000 packets a second, so reaching 7,000 would save about 2% of its instructions' cores.
+We shortened four of the transport's, for an estimated 300, which was not counted. The main job sends 40,000 packets a second, so reaching 7,000 would save about 2% of its cores, by estimate.
 
 On a quiet node instructions are not the cost at all: a worker spends about 170 µs for each packet, on cold caches. Going to sleep and waking take a fifth of that, `sendmsg` 9%, and its three settings of timers 2.6%.
 Reading its own CPU time took 1.4%, and a worker that mostly sleeps no longer does.
