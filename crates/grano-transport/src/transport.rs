@@ -105,7 +105,9 @@ pub struct Transport {
     links: HashMap<LinkId, SmallVec<[ConnectionId; MAX_CONNECTIONS]>>,
     /// The connections that siblings have, and where their links were.
     away: HashMap<ConnectionId, LinkId>,
-    addresses_away: HashMap<LinkId, Address>,
+    links_away: HashMap<LinkId, (Option<Address>, SmallVec<[ConnectionId; MAX_CONNECTIONS]>)>,
+    /// See [`Self::keep_first_datagrams`].
+    first_datagrams: Option<Vec<(Address, Vec<u8>)>>,
     timers: BinaryHeap<Reverse<(Time, ConnectionId)>>,
     reviews: BTreeSet<(Time, ConnectionId)>,
     is_backlogged: bool,
@@ -139,7 +141,8 @@ impl Transport {
             entries: HashMap::default(),
             links: HashMap::default(),
             away: HashMap::default(),
-            addresses_away: HashMap::default(),
+            links_away: HashMap::default(),
+            first_datagrams: None,
             timers: BinaryHeap::new(),
             reviews: BTreeSet::new(),
             is_backlogged: false,
@@ -169,7 +172,7 @@ impl Transport {
 
     /// Where `link`'s other end has last proved to be, with no relay between.
     pub fn address_of(&self, link: LinkId) -> Option<Address> {
-        let Some(ids) = self.links.get(&link) else { return self.addresses_away.get(&link).copied() };
+        let Some(ids) = self.links.get(&link) else { return self.links_away.get(&link)?.0 };
         let entries = ids.iter().map(|id| &self.entries[id]);
         let proved = entries.filter(|it| it.allowance.is_none() && it.connection.way.label.is_none());
         proved.max_by_key(|it| it.connection.last_heard).map(|it| it.connection.way.address)
@@ -384,7 +387,14 @@ impl Transport {
     ) -> Option<LinkId> {
         let Some(entry) = self.entries.get_mut(&id) else {
             if let Some(opened) = self.handshakes.take_proof(&self.vat, now, id, bytes) {
+                let link = opened.link;
                 self.add(opened);
+                if let Some(kept) = self.first_datagrams.as_mut().filter(|_| way.label.is_none())
+                    && self.vat.links().status(link).is_some_and(|it| it.is_patient)
+                {
+                    kept.push((way.address, bytes.to_vec()));
+                    return None;
+                }
                 return self.receive_sealed(socket, now, way, Header { to: id, from, number }, bytes);
             } else if !self.handshakes.keep(id, bytes) && self.resets.take(now) {
                 send_plain(socket, way, &Datagram::Reset { to: from, from: id }, 0);
