@@ -1,14 +1,13 @@
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { once } from 'node:events';
-import { existsSync, readFileSync } from 'node:fs';
 import http from 'node:http';
 import https from 'node:https';
 import { type AddressInfo, connect, type Socket } from 'node:net';
 import { type Duplex, pipeline } from 'node:stream';
 import { test } from 'node:test';
 import type { Browser, Page } from 'playwright-core';
-import { launch } from './chromium.js';
+import { launch, serveFile } from './chromium.js';
 import { startCluster, startClusterWithRelays } from './cluster.js';
 import type * as Loops from './loops.js';
 import { loops } from './loops.js';
@@ -23,18 +22,6 @@ declare function killRelay(): Promise<void>;
 declare function drop(): Promise<void>;
 declare function stall(): Promise<void>;
 
-const PAGE = `<script type="importmap">{"imports": {"grano": "/node_modules/grano/dist/browser.js"}}</script>
-<script type="module">import * as scenario from '/scenario.js'; window.scenario = scenario;</script>
-<script type="module">import { runLoop } from '/loops.js'; window.runLoop = runLoop;</script>`;
-
-function serveFile(request: http.IncomingMessage, response: http.ServerResponse): void {
-  const file = `.${new URL(request.url ?? '/', 'http://localhost').pathname}`;
-  const type = file.endsWith('.wasm') ? 'application/wasm' : 'text/javascript';
-  if (file === './') response.setHeader('content-type', 'text/html').end(PAGE);
-  else if (existsSync(file)) response.setHeader('content-type', type).end(readFileSync(file));
-  else response.writeHead(404).end();
-}
-
 /** Serves the page over HTTPS, and passes `wss://HOST/PORT` on to the node at that port. */
 function reverseProxy(site: Site, onlyPort?: number, others: 'fail' | 'hang' = 'fail'): http.Server {
   const request = 'req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -keyout -';
@@ -44,14 +31,15 @@ function reverseProxy(site: Site, onlyPort?: number, others: 'fail' | 'hang' = '
     serveFile(request, response.setHeader('content-security-policy', 'connect-src https: wss:'));
   });
   server.on('upgrade', ({ url = '', headers }, outside) => {
-    if (onlyPort && url !== `/${onlyPort}`)
+    const port = Number.parseInt(url.slice(1), 10);
+    if (onlyPort && port !== onlyPort)
       return void (others === 'fail'
         ? outside.destroy()
         : outside
             .on('error', () => {})
             .on('end', outside.destroy)
             .resume());
-    const inside = connect(Number(url.slice(1)), site.host);
+    const inside = connect(port, site.host);
     const lines = Object.entries(headers).map(([name, value]) => `${name}: ${value}\r\n`);
     inside.write(`GET ${url} HTTP/1.1\r\n${lines.join('')}\r\n`);
     pipeline(outside, inside, outside, () => {});

@@ -191,6 +191,8 @@ impl<H: Host> Link<H> {
             is_orphan: false,
             is_open_redemption: false,
             has_uncounted: false,
+            credit: 0,
+            has_parts: false,
         };
         let answers = &mut self.answers;
         if answers.get(number).is_none() {
@@ -264,7 +266,7 @@ impl<H: Host> Link<H> {
 
     /// Has a stop or a move wait for a one-way message that the host has yet to be given.
     fn count_parked(&mut self, line: Line, target: Option<&H::Cap>) -> Option<H::Owed> {
-        let (id, session) = (self.sessions.id(line.session()), &mut self.sessions[line.session()]);
+        let session = &mut self.sessions[line.session()];
         if let Line::Answer { session: s, question } = line {
             // Anyone may pipe on a call to a root. If a cut fails that call, its sender has the message back.
             if session.exports == 0 {
@@ -272,9 +274,8 @@ impl<H: Host> Link<H> {
                 return None;
             }
             session.piped_sends += 1;
-            self.warnings.lulled.extend(self.host.is_forcing_lull().then_some(id));
             // Its call may be held.
-            if session.piped_sends == 1 && (self.shutters.wish(s).is_some() || self.host.is_forcing_lull()) {
+            if session.piped_sends == 1 && self.shutters.wish(s).is_some() {
                 self.host.resume(session.peer);
             }
         }
@@ -513,7 +514,7 @@ impl<H: Host> Link<H> {
             }
             (Ok((payload, references)), _) => self.start_reply(
                 s,
-                Reply { question, payload, upload: None, urgency },
+                Reply { question, payload, upload: None, urgency, is_ordered: answer.has_parts },
                 references,
                 Some(answer),
             ),
@@ -546,7 +547,7 @@ impl<H: Host> Link<H> {
         references: Vec<Reference<H>>,
         answer: Option<Answer<H>>,
     ) {
-        let Reply { question, ref payload, upload, urgency } = *reply;
+        let Reply { question, ref payload, upload, urgency, is_ordered } = *reply;
         let host = match references[..] {
             [Reference::Described(Described::Object { host, .. })] => Some(host),
             _ => None,
@@ -571,14 +572,13 @@ impl<H: Host> Link<H> {
         }
         self.leaving.note_message(self.log.open_number());
         self.sessions[s].last_reply = self.log.open_number();
-        let follows_loss = self.follows_loss(s);
-        let early =
-            self.early_batch(s, payload, After::Nothing).filter(|_| upload.is_none() && !follows_loss);
+        let is_ordered = is_ordered || self.follows_loss(s);
+        let early = self.early_batch(s, payload, After::Nothing).filter(|_| upload.is_none() && !is_ordered);
         // Its references may belong to the session, so it follows a break as a call would.
         let follows_break = !payload.caps.is_empty() && self.follows_break(s);
         let body = upload.map_or(Body::Inline(payload.bytes[..].into()), Body::Uploaded);
         let content = Content { references: described.bytes[..].into(), body };
-        let is_ordered = follows_break || follows_loss || described.is_ordered || upload.is_some();
+        let is_ordered = is_ordered || follows_break || described.is_ordered || upload.is_some();
         self.write_in(early, &Frame::Return { question, adopted, content }, is_ordered, Some(urgency));
         let has_sends = has_uncounted || self.sessions[s].piped_sends > 0;
         if let Some(host) = host.filter(|&host| has_unread || has_sends && host != self.sessions[s].peer) {
