@@ -17,6 +17,13 @@ These are incremental `--release` builds, which take 3 to 12% more than `dist`.
 | `348b565d`: fewer moves, and a pen | 12,631 | 8,286 | 80,169 | 39,415 | 5,905 | 37,175 |
 | `90176fe9`: frames in place, and no needless locks | 12,417 | 8,095 | 79,248 | 38,770 | 5,822 | 36,916 |
 
+In `dist`, with other changes of that hour, which add about 100 to a call. A lone share stays at 430,000, since valgrind has no AVX-512.
+
+| | Call | One-way | Share | Creation | Local call | Lone call |
+|---|---|---|---|---|---|---|
+| Before | 12,724 | 8,657 | 77,110 | 38,656 | 5,593 | 33,982 |
+| `a9cfd819` | 11,703 | 7,782 | 75,111 | 37,006 | 5,329 | 32,564 |
+
 Each change's own part is from the differences between the profiles.
 
 | Change | A call's instructions | Besides |
