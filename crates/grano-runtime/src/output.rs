@@ -68,8 +68,10 @@ impl Overlaps {
 struct LinkState {
     /// It has sent since it last heard.
     is_unanswered: bool,
+    is_held: bool,
     leave_by: Option<Time>,
     last_offer: Option<Time>,
+    last_urgent: Time,
     last_overlap: Option<Time>,
 }
 
@@ -109,13 +111,22 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         }
         let last_offer = state.last_offer.replace(now);
         let wait = match urgency {
-            Urgency::Urgent => return self.urgent.push_back(link),
+            Urgency::Urgent => {
+                if state.last_urgent <= now {
+                    state.last_urgent = now.max(state.last_urgent + Duration::from_micros(grano_vat::spin::knob!("GAP", 0)));
+                }
+                if state.last_urgent <= now || !self.overlaps.are_frequent(now) {
+                    return self.urgent.push_back(link);
+                }
+                state.is_held = true;
+                state.last_urgent - now
+            }
             Urgency::Plenty => Duration::ZERO,
             Urgency::Normal | Urgency::Upkeep => {
                 let is_busy = self.overlaps.are_frequent(now);
                 let is_streaming = is_busy && state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD);
                 let is_active = last_offer.is_some_and(|last| now < last + SILENT_WAITS * hold);
-                let busy_wait = (round_trip / WAITS_IN_ROUND_TRIP).clamp(BUSY_WAIT, LONGEST_PATH_WAIT);
+                let busy_wait = (round_trip / WAITS_IN_ROUND_TRIP).clamp(BUSY_WAIT.max(Duration::from_micros(grano_vat::spin::knob!("GAP", 0))), LONGEST_PATH_WAIT);
                 [(is_streaming, busy_wait), (is_active, hold)]
                     .into_iter()
                     .fold(Duration::ZERO, |wait, (applies, span)| if applies { wait.max(span) } else { wait })
@@ -142,6 +153,11 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         self.pass_over_sent();
         self.deadline().filter(|&due| due <= now)?;
         self.ordinary.pop().map(|Reverse((.., link))| link).inspect(|link| self.sent(link))
+    }
+
+    /// Whether a hand-off was among what has just left.
+    pub fn was_held(&mut self, link: Link) -> bool {
+        self.links.get_mut(&link).is_some_and(|state| std::mem::take(&mut state.is_held))
     }
 
     fn pass_over_sent(&mut self) {
