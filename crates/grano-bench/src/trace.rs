@@ -29,6 +29,7 @@ pub struct NodeSecond {
 struct WorkerSecond {
     busy_ms: f64,
     sockets_ms: f64,
+    stride_ms: f64,
     longest_lap_ms: f64,
     cpu_ms: f64,
     helpers_cpu_ms: f64,
@@ -111,6 +112,7 @@ impl TraceLog {
         WorkerSecond {
             busy_ms: ms(trace.span.saturating_sub(trace.idle)),
             sockets_ms: ms(trace.at_sockets),
+            stride_ms: ms(trace.at_full_stride),
             longest_lap_ms: ms(trace.longest_lap),
             cpu_ms: ms(threads.cpu),
             helpers_cpu_ms: ms(trace.helped),

@@ -15,6 +15,7 @@ use crate::desk::{Desk, Letter};
 use crate::output::Overlaps;
 use crate::pool::WorkerPool;
 use crate::stats::Counters;
+use crate::stride::Efforts;
 use crate::timers::Timers;
 use crate::tokio_context;
 use crate::trace::Tracer;
@@ -29,13 +30,14 @@ pub(crate) struct SystemEnv {
     pub(crate) desk: Desk,
     pub(crate) counters: Arc<Counters>,
     pub(crate) overlaps: Arc<Overlaps>,
+    pub(crate) efforts: Arc<Efforts>,
     pub(crate) tracer: Tracer,
 }
 
 impl SystemEnv {
     pub(crate) fn new(registry: &Registry, pool: WorkerPool) -> io::Result<Self> {
         let (wakeup, counters) = (Arc::new(Wakeup::new(registry)?), pool.counters.clone());
-        let (census, desk, overlaps, tracer) = Default::default();
+        let (census, desk, overlaps, efforts, tracer) = Default::default();
         Ok(Self {
             timers: Arc::new(Timers::new(wakeup.clone())),
             wakeup,
@@ -44,6 +46,7 @@ impl SystemEnv {
             desk,
             counters,
             overlaps,
+            efforts,
             tracer,
         })
     }
@@ -60,7 +63,7 @@ impl SystemEnv {
         if self.tracer.is_on() {
             sibling.tracer.take();
         }
-        Ok(Self { overlaps: self.overlaps.clone(), ..sibling })
+        Ok(Self { overlaps: self.overlaps.clone(), efforts: self.efforts.clone(), ..sibling })
     }
 }
 

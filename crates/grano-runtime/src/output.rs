@@ -1,5 +1,6 @@
 //! The rule for output. A quiet node sends at once. A busy one lets output gather for a moment, and for longer
-//! while either end of a link is behind. Hand-offs go first, and never wait.
+//! while either end of a link is behind. Hand-offs go first, and wait only for a loaded node's
+//! [stride](crate::stride).
 //!
 //! A packet rate cannot say whether a node is busy: one caller who waits for each reply makes more packets
 //! than a loaded host, and holding them saves none. So only *overlapping* output counts: output on a link
@@ -45,6 +46,9 @@ pub struct OutputRule<Link> {
     ordinary: BinaryHeap<Reverse<(Time, u64, Link)>>,
     /// Keeps links that are due at one time in the order of their offers.
     offers: u64,
+    /// See [`Stride::gap`](crate::stride::Stride::gap), and the latest time that it has been told.
+    gap: Duration,
+    now: Time,
     overlaps: Arc<Overlaps>,
 }
 
@@ -70,6 +74,9 @@ struct LinkState {
     is_unanswered: bool,
     leave_by: Option<Time>,
     last_offer: Option<Time>,
+    last_sent: Option<Time>,
+    /// A hand-off waits with its ordinary output.
+    has_hand_off: bool,
     last_overlap: Option<Time>,
 }
 
@@ -82,7 +89,7 @@ impl<Link: Ord> Default for OutputRule<Link> {
 impl<Link: Ord> OutputRule<Link> {
     pub(crate) fn sharing(overlaps: Arc<Overlaps>) -> Self {
         let (links, urgent, ordinary) = Default::default();
-        Self { links, urgent, ordinary, offers: 0, overlaps }
+        Self { links, urgent, ordinary, offers: 0, gap: Duration::ZERO, now: Time(0), overlaps }
     }
 }
 
@@ -92,6 +99,15 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         if let Some(state) = self.links.get_mut(&link) {
             state.is_unanswered = false;
         }
+    }
+
+    pub(crate) fn set_gap(&mut self, gap: Duration) {
+        self.gap = gap;
+    }
+
+    /// Whether a hand-off has waited for the flush that [`Self::next_ordinary`] has just named.
+    pub(crate) fn take_hand_off(&mut self, link: Link) -> bool {
+        self.links.get_mut(&link).is_some_and(|state| std::mem::take(&mut state.has_hand_off))
     }
 
     /// Notes that `link` has new or more urgent output.
@@ -108,17 +124,26 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
             self.overlaps.count(now);
         }
         let last_offer = state.last_offer.replace(now);
+        let is_streaming = state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD + self.gap)
+            && self.overlaps.are_frequent(now);
+        let rest =
+            state.last_sent.filter(|_| is_streaming).map_or(Duration::ZERO, |last| last + self.gap - now);
+        self.now = now;
         let wait = match urgency {
-            Urgency::Urgent => return self.urgent.push_back(link),
+            Urgency::Urgent => {
+                state.has_hand_off = !rest.is_zero();
+                if rest.is_zero() {
+                    return self.urgent.push_back(link);
+                }
+                rest
+            }
             Urgency::Plenty => Duration::ZERO,
             Urgency::Normal | Urgency::Upkeep => {
-                let is_busy = self.overlaps.are_frequent(now);
-                let is_streaming = is_busy && state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD);
                 let is_active = last_offer.is_some_and(|last| now < last + SILENT_WAITS * hold);
                 let busy_wait = (round_trip / WAITS_IN_ROUND_TRIP).clamp(BUSY_WAIT, LONGEST_PATH_WAIT);
                 [(is_streaming, busy_wait), (is_active, hold)]
                     .into_iter()
-                    .fold(Duration::ZERO, |wait, (applies, span)| if applies { wait.max(span) } else { wait })
+                    .fold(rest, |wait, (applies, span)| if applies { wait.max(span) } else { wait })
             }
         };
         if state.leave_by.is_none_or(|leave_by| now + wait < leave_by) {
@@ -139,6 +164,7 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
 
     /// The next link whose ordinary output may leave: the one that has been due longest.
     pub fn next_ordinary(&mut self, now: Time) -> Option<Link> {
+        self.now = now;
         self.pass_over_sent();
         self.deadline().filter(|&due| due <= now)?;
         self.ordinary.pop().map(|Reverse((.., link))| link).inspect(|link| self.sent(link))
@@ -154,7 +180,7 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
 
     fn sent(&mut self, link: &Link) {
         if let Some(state) = self.links.get_mut(link) {
-            (state.is_unanswered, state.leave_by) = (true, None);
+            (state.is_unanswered, state.leave_by, state.last_sent) = (true, None, Some(self.now));
         }
     }
 
@@ -269,6 +295,18 @@ mod tests {
         let urgency = |step| if step / 9 % 5 == 0 { Urgency::Urgent } else { Urgency::Normal };
         let mut packets = || (0..4500).map(|step| node.step(step % 9, urgency(step)).len()).sum::<usize>();
         assert_eq!([packets(), packets()][1], 4500 / 5);
+    }
+
+    #[test]
+    fn at_a_stride_a_streaming_link_sends_once_in_each_gap_and_a_quiet_one_at_once() {
+        let (mut node, gap) = (Model::default(), TICK / 25);
+        node.stream(9);
+        node.rule.set_gap(gap);
+        let sent: Vec<_> = (0..5000).flat_map(|step| node.step(step % 9, Urgency::Urgent)).collect();
+        assert!((9 * 23..=9 * 25).contains(&sent.len()), "{}", sent.len());
+        assert!(node.rule.take_hand_off(0));
+        assert!(node.calls_leave_at_once(100..101, 9));
+        assert!(node.step(100, Urgency::Urgent).contains(&100));
     }
 
     #[test]

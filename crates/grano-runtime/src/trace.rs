@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use crate::census::thread_cpu_time;
 use crate::strain::Turns;
+use crate::stride::Stride;
 
 /// What a node has done since its trace was last taken.
 #[derive(Clone, Debug)]
@@ -26,12 +27,14 @@ pub struct Trace {
 /// One worker's part of a [`Trace`].
 #[derive(Clone, Debug, Default)]
 pub struct WorkerTrace {
-    /// The time that the next two are parts of. It is made of whole ticks.
+    /// The time that the next three are parts of. It is made of whole ticks.
     pub span: Duration,
     /// The thread that had the sockets waited for work.
     pub idle: Duration,
     /// It read or sent packets.
     pub at_sockets: Duration,
+    /// It took its longest steps. A shorter stride counts in part.
+    pub at_full_stride: Duration,
     /// The longest that the sockets went without a turn, idle time apart.
     pub longest_lap: Duration,
     /// Summed over all its threads.
@@ -82,9 +85,10 @@ impl Tracer {
         self.0.get().is_some()
     }
 
-    pub(crate) fn note_tick(&self, turns: &Turns, paths: Vec<(PublicKey, PathReading)>) {
+    pub(crate) fn note_tick(&self, turns: &Turns, stride: Stride, paths: Vec<(PublicKey, PathReading)>) {
         let Some(mut trace) = self.0.get().map(Mutex::lock) else { return };
         trace.span += turns.length;
+        trace.at_full_stride += turns.length.mul_f32(stride.part());
         trace.idle += turns.idle;
         trace.at_sockets += turns.at_sockets;
         trace.longest_lap = trace.longest_lap.max(turns.longest);
