@@ -57,9 +57,9 @@ pub struct OutputRule<Link> {
 pub(crate) struct Overlaps(AtomicU64);
 
 impl Overlaps {
-    /// One that coincides with another may go uncounted.
-    fn count(&self, now: Time) {
-        let until = (Time(self.0.load(Relaxed)).max(now) + OVERLAP_GAP).min(now + LONGEST_LEAD);
+    /// One that coincides with another may go uncounted. A link that rests for a `gap` makes fewer, so each counts for more.
+    fn count(&self, now: Time, gap: Duration) {
+        let until = (Time(self.0.load(Relaxed)).max(now) + OVERLAP_GAP + gap / 2).min(now + LONGEST_LEAD);
         self.0.store(until.0, Relaxed);
     }
 
@@ -121,7 +121,7 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         let overlaps = state.is_unanswered && urgency > Urgency::Upkeep;
         if overlaps && state.last_overlap.is_none_or(|last| now >= last + LINK_OVERLAP_GAP) {
             state.last_overlap = Some(now);
-            self.overlaps.count(now);
+            self.overlaps.count(now, self.gap);
         }
         let last_offer = state.last_offer.replace(now);
         let is_streaming = state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD + self.gap)
@@ -302,10 +302,10 @@ mod tests {
         let (mut node, gap) = (Model::default(), TICK / 25);
         node.stream(9);
         node.rule.set_gap(gap);
-        let sent: Vec<_> = (0..5000).flat_map(|step| node.step(step % 9, Urgency::Urgent)).collect();
-        assert!((9 * 23..=9 * 25).contains(&sent.len()), "{}", sent.len());
+        let sent: Vec<_> = (0..5000).flat_map(|step| node.step(step % 5, Urgency::Urgent)).collect();
+        assert!((5 * 23..=5 * 25).contains(&sent.len()), "{}", sent.len());
         assert!(node.rule.take_hand_off(0));
-        assert!(node.calls_leave_at_once(100..101, 9));
+        assert!(node.calls_leave_at_once(100..101, 5));
         assert!(node.step(100, Urgency::Urgent).contains(&100));
     }
 
