@@ -109,8 +109,8 @@ impl Gauge {
             // One more worker would only lengthen those.
             worked = worked.saturating_sub(spin::waited() - waited);
         }
-        let load = worked.div_duration_f32(span) * if self.has_core { 1. } else { ENOUGH_CPU };
-        let kept = 0.5_f32.powf(span.div_duration_f32(SPAN));
+        let load = worked.div_duration_f32(span) * (88. / grano_vat::spin::knob!("FULL", 88) as f32) * if self.has_core { 1. } else { ENOUGH_CPU };
+        let kept = 0.5_f32.powf(span.div_duration_f32(SPAN * grano_vat::spin::knob!("SPANS", 1) as u32));
         desk.load.store((kept * desk.load() + (1. - kept) * load).to_bits(), Relaxed);
         (self.since, self.idle, self.thread) =
             (now, Duration::ZERO, Some((thread, cpu_time, spin::waited())));

@@ -45,12 +45,12 @@ impl Stride {
 
     /// How often a busy worker wakes.
     pub(crate) fn tick(self) -> Duration {
-        self.between(BUSY_TICK, LONGEST_TICK)
+        self.between(BUSY_TICK, Duration::from_micros(grano_vat::spin::knob!("TICK", 1600)))
     }
 
     /// How long a link that has sent waits before it sends again, even a hand-off.
     pub(crate) fn gap(self) -> Duration {
-        self.between(Duration::ZERO, LONGEST_GAP)
+        self.between(Duration::ZERO, Duration::from_micros(grano_vat::spin::knob!("GAP", 4000)))
     }
 
     /// How long jobs may hold a worker's thread before another stands in.
@@ -132,10 +132,10 @@ impl Pacer {
             workers[worker].with(sums, |rate, sum| kept * rate + (1. - kept) * sum / span.as_secs_f32());
         workers[worker] = own;
         let node = workers.iter().fold(Rates::default(), |sum, &it| sum.with(it, |one, other| one + other));
-        let need = ramp(node.busy, NODE_LOAD).max(ramp(own.busy, WORKER_LOAD));
+        let need = ramp(node.busy * 105. / grano_vat::spin::knob!("LO", 105) as f32, NODE_LOAD).max(ramp(own.busy, WORKER_LOAD));
         let gain = ramp(node.at_sockets / node.busy, SOCKETS_PART)
             .min(ramp(node.bytes / node.flushes, PACKET_BYTES));
-        self.stride = Stride(if is_busy { need.min(gain) } else { 0. });
+        self.stride = Stride(if is_busy && grano_vat::spin::knob!("STRIDE", 1) > 0 { need.min(gain) } else { 0. });
     }
 }
 

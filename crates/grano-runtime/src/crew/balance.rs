@@ -88,7 +88,7 @@ impl Balance {
             }
             _ => self.light = 0,
         }
-        self.settling = if moves.is_empty() { 0 } else { SETTLING_REVIEWS };
+        self.settling = if moves.is_empty() { 0 } else { SETTLING_REVIEWS * grano_vat::spin::knob!("SPANS", 1) as u32 };
         moves
     }
 }
