@@ -16,11 +16,11 @@ use crate::pool::PATIENCE;
 use crate::strain::Lap;
 
 /// The tick, the least time between a link's packets, and the watchdog's patience, at full stride.
-const LONGEST_TICK: Duration = Duration::from_micros(1600);
-const LONGEST_GAP: Duration = Duration::from_millis(4);
+const LONGEST_TICK: Duration = Duration::from_micros(2400);
+const LONGEST_GAP: Duration = Duration::from_millis(6);
 const LONGEST_PATIENCE: Duration = Duration::from_millis(10);
 /// In each of these, the stride is none at the first figure and full at the second. The cores that the node uses:
-const NODE_LOAD: [f32; 2] = [1.05, 1.35];
+const NODE_LOAD: [f32; 2] = [1.05, 1.3];
 /// Or the part of a core that one worker does.
 const WORKER_LOAD: [f32; 2] = [0.8, 0.92];
 /// But slow methods would gain nothing, so it also goes by the part of the work that is at the sockets.
