@@ -13,9 +13,14 @@ const UNEVEN: f32 = 0.15;
 /// since much of a light load is wake-ups and small packets, which they then share.
 const LIGHT: f32 = 1.3;
 const LIGHT_REVIEWS: u32 = 50;
-/// If the one is full again as soon, the next try waits for this part of that sum. The limit then creeps back up.
+/// A review at which they are not light undoes this many, so that short bursts only put that off.
+const HEAVY_REVIEW: u32 = 4;
+/// If the one is full again as soon, the next try waits for this part of that sum, or else for a pause. One such failure
+/// may have been a burst, so the first pause is short. Each further one in a row is this much longer.
 const AFTER_FAILURE: f32 = 0.8;
-const RECOVERY_PER_REVIEW: f32 = 0.00005;
+const FIRST_PAUSE: u32 = 150;
+const PAUSE_GROWTH: u32 = 4;
+const LONGEST_PAUSE: u32 = 6000;
 const SURELY_LIGHT: f32 = 0.75;
 /// A move shows in the loads after this many reviews.
 const SETTLING_REVIEWS: u32 = 3;
@@ -43,10 +48,13 @@ pub(super) enum Move<Link> {
 pub(super) struct Balance {
     settling: u32,
     light: u32,
-    /// How far the limit is below [`LIGHT`].
-    caution: f32,
-    /// The sum of the last two loads that were joined, and for how many more reviews that can count as failed.
-    trial: (f32, u32),
+    /// The sum of the last two loads that were joined.
+    joined: f32,
+    /// For how many more reviews that can count as failed.
+    trial: u32,
+    /// The pause after the last failure, unless a try has worked since, and what is left of it.
+    last_pause: Option<u32>,
+    pause: u32,
 }
 
 impl Balance {
@@ -57,15 +65,20 @@ impl Balance {
         reviews: u32,
     ) -> Vec<Move<Link>> {
         self.settling = self.settling.saturating_sub(reviews);
-        self.trial.1 = self.trial.1.saturating_sub(reviews);
-        self.caution = (self.caution - RECOVERY_PER_REVIEW * reviews as f32).max(0.);
+        self.pause = self.pause.saturating_sub(reviews);
+        if (1..=reviews).contains(&self.trial) {
+            self.last_pause = None;
+        }
+        self.trial = self.trial.saturating_sub(reviews);
         if self.settling > 0 {
             return Vec::new();
         }
         let mut moves = relieve(&mut workers);
-        if !moves.is_empty() && std::mem::take(&mut self.trial.1) > 0 {
-            self.caution = LIGHT - SURELY_LIGHT.max(AFTER_FAILURE * self.trial.0);
+        if !moves.is_empty() && std::mem::take(&mut self.trial) > 0 {
+            self.pause = self.last_pause.map_or(FIRST_PAUSE, |last| LONGEST_PAUSE.min(PAUSE_GROWTH * last));
+            self.last_pause = Some(self.pause);
         }
+        let limit = if self.pause > 0 { SURELY_LIGHT.max(AFTER_FAILURE * self.joined) } else { LIGHT };
         let at_work = at_work(&workers);
         if let &[to, .., from] = &at_work[..]
             && moves.is_empty()
@@ -75,18 +88,18 @@ impl Balance {
         }
         match at_work[..] {
             [one, other, ..]
-                if workers[one].load + workers[other].load < LIGHT - self.caution
+                if workers[one].load + workers[other].load < limit
                     && workers[other].load < FULL
                     && moves.is_empty() =>
             {
-                self.light += reviews;
+                self.light = LIGHT_REVIEWS.min(self.light + reviews);
                 if self.light >= LIGHT_REVIEWS {
                     let (to, from) = (one.min(other), one.max(other));
-                    self.trial = (workers[to].load + workers[from].load, LIGHT_REVIEWS);
+                    (self.joined, self.trial) = (workers[to].load + workers[from].load, LIGHT_REVIEWS);
                     moves.extend(workers[from].links.iter().map(|&(link, _)| Move::Link { link, to }));
                 }
             }
-            _ => self.light = 0,
+            _ => self.light = self.light.saturating_sub(HEAVY_REVIEW * reviews),
         }
         self.settling = if moves.is_empty() { 0 } else { SETTLING_REVIEWS };
         moves
@@ -183,8 +196,38 @@ mod tests {
     fn two_workers_seldom_try_again_to_become_one_that_was_too_full() {
         let mut node = Node::default();
         node.run(&[0.55; 2], 100);
+        // Each try is two moves. After those of the first minute, there is one a minute.
+        assert_eq!(node.run(&[0.55; 2], 5900), (2 * 3, [0.55, 0.55, 0., 0.]));
         assert_eq!(node.run(&[0.55; 2], 3000), (0, [0.55, 0.55, 0., 0.]));
+        assert_eq!(node.run(&[0.55; 2], 60_000), (2 * 10, [0.55, 0.55, 0., 0.]));
         assert_eq!(node.run(&[0.4; 2], 100), (1, [0.8, 0., 0., 0.]));
+    }
+
+    #[test]
+    fn a_burst_that_spoils_one_try_keeps_two_workers_apart_for_seconds_at_most() {
+        let mut node = Node::default();
+        for _ in 0..10 {
+            node.run(&[0.8; 2], 100);
+            while node.places != [0; 2] {
+                node.run(&[0.42; 2], 1);
+            }
+            node.run(&[0.8; 2], 10);
+            node.run(&[0.42; 2], 200);
+            assert_eq!(node.places, [0; 2]);
+            node.run(&[0.42; 2], 100);
+        }
+    }
+
+    #[test]
+    fn nor_do_short_bursts_that_come_often() {
+        let mut node = Node::default();
+        node.run(&[0.8; 2], 100);
+        let is_one = |_| {
+            node.run(&[0.8; 2], 3);
+            node.run(&[0.3; 2], 27);
+            node.places == [0; 2]
+        };
+        assert!((0..5).any(is_one));
     }
 
     #[test]
