@@ -81,7 +81,13 @@ impl Rates {
 
 /// Those of all a node's workers.
 #[derive(Default)]
-pub(crate) struct Efforts(Mutex<[Rates; MAX_WORKERS]>);
+pub(crate) struct Efforts(Mutex<[(Rates, Stride); MAX_WORKERS]>);
+
+impl Efforts {
+    pub(crate) fn longest_stride(&self) -> f32 {
+        self.0.lock().iter().map(|it| it.1.part()).fold(0., f32::max)
+    }
+}
 
 /// Sets one worker's stride.
 pub(crate) struct Pacer {
@@ -129,13 +135,14 @@ impl Pacer {
         let kept = 0.5_f32.powf(span.div_duration_f32(HALF_LIFE));
         let mut workers = self.node.0.lock();
         let own =
-            workers[worker].with(sums, |rate, sum| kept * rate + (1. - kept) * sum / span.as_secs_f32());
-        workers[worker] = own;
-        let node = workers.iter().fold(Rates::default(), |sum, &it| sum.with(it, |one, other| one + other));
+            workers[worker].0.with(sums, |rate, sum| kept * rate + (1. - kept) * sum / span.as_secs_f32());
+        workers[worker].0 = own;
+        let node = workers.iter().fold(Rates::default(), |sum, it| sum.with(it.0, |one, other| one + other));
         let need = ramp(node.busy, NODE_LOAD).max(ramp(own.busy, WORKER_LOAD));
         let gain = ramp(node.at_sockets / node.busy, SOCKETS_PART)
             .min(ramp(node.bytes / node.flushes, PACKET_BYTES));
         self.stride = Stride(if is_busy { need.min(gain) } else { 0. });
+        workers[worker].1 = self.stride;
     }
 }
 

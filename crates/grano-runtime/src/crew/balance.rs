@@ -7,6 +7,10 @@ use std::cmp::Reverse;
 
 /// A worker that uses this part of a core is nearly full.
 pub(super) const FULL: f32 = 0.88;
+/// At full [stride](crate::stride) it may use this much more, since its work gets cheaper as it falls behind.
+const FULLER_AT_STRIDE: f32 = 0.08;
+/// And two workers have little to save by joining, so they must be this much lighter.
+const LIGHTER_AT_STRIDE: f32 = 0.25;
 /// A smaller difference between two loads is not worth a move.
 const UNEVEN: f32 = 0.15;
 /// Two workers become one once their loads have added up to less than this for so many reviews. It is more than a core,
@@ -46,6 +50,8 @@ pub(super) enum Move<Link> {
 
 #[derive(Default)]
 pub(super) struct Balance {
+    /// The longest of the workers' strides, from zero to one.
+    pub(super) stride: f32,
     settling: u32,
     light: u32,
     /// The sum of the last two loads that were joined.
@@ -73,16 +79,18 @@ impl Balance {
         if self.settling > 0 {
             return Vec::new();
         }
-        let mut moves = relieve(&mut workers);
+        let full = FULL + FULLER_AT_STRIDE * self.stride;
+        let mut moves = relieve(&mut workers, full);
         if !moves.is_empty() && std::mem::take(&mut self.trial) > 0 {
             self.pause = self.last_pause.map_or(FIRST_PAUSE, |last| LONGEST_PAUSE.min(PAUSE_GROWTH * last));
             self.last_pause = Some(self.pause);
         }
         let limit = if self.pause > 0 { SURELY_LIGHT.max(AFTER_FAILURE * self.joined) } else { LIGHT };
+        let limit = limit.min(LIGHT - LIGHTER_AT_STRIDE * self.stride);
         let at_work = at_work(&workers);
         if let &[to, .., from] = &at_work[..]
             && moves.is_empty()
-            && workers[from].load >= FULL.max(workers[to].load + UNEVEN)
+            && workers[from].load >= full.max(workers[to].load + UNEVEN)
         {
             moves.push(Move::Tasks { from, to });
         }
@@ -107,7 +115,7 @@ impl Balance {
 }
 
 /// Evens each full worker out with an emptier one.
-fn relieve<Link: Copy>(workers: &mut [Reading<Link>]) -> Vec<Move<Link>> {
+fn relieve<Link: Copy>(workers: &mut [Reading<Link>], full: f32) -> Vec<Move<Link>> {
     let mut moves = Vec::new();
     let mut order: Vec<_> = (0..workers.len()).collect();
     // One that is at work already and has half a core to spare comes before a new one.
@@ -116,7 +124,7 @@ fn relieve<Link: Copy>(workers: &mut [Reading<Link>]) -> Vec<Move<Link>> {
     for (&to, &from) in order.iter().zip(order.iter().rev()).take(order.len() / 2) {
         let mut gap = workers[from].load - workers[to].load;
         let Reading { load, links } = &mut workers[from];
-        if *load < FULL {
+        if *load < full {
             break;
         }
         let total = links.iter().map(|it| it.1).sum::<u64>() as f32;
@@ -177,6 +185,16 @@ mod tests {
     #[test]
     fn a_load_that_one_worker_can_carry_stays_there() {
         assert_eq!(Node::default().run(&[0.1; 8], 1000).0, 0);
+    }
+
+    #[test]
+    fn at_a_stride_workers_are_slower_to_part_and_to_join() {
+        for (stride, moves) in [(0., true), (1., false)] {
+            let mut node = Node { balance: Balance { stride, ..Balance::default() }, ..Node::default() };
+            assert_eq!(node.run(&[0.46; 2], 10).0 > 0, moves);
+            node.run(&[0.8; 2], 10);
+            assert_eq!(node.run(&[0.55; 2], 100).0 > 0, moves);
+        }
     }
 
     #[test]

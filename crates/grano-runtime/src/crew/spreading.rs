@@ -192,6 +192,7 @@ impl Spreading {
             }
             place.worker != FIRST || place.lately > 0
         });
+        self.balance.stride = self.crew.first.efforts.longest_stride();
         let moves =
             if self.is_restless { at_random(&workers) } else { self.balance.review(workers, reviews) };
         for step in moves {
