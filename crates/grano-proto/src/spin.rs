@@ -55,7 +55,7 @@ pub fn briefly(is_done: impl Fn() -> bool) -> bool {
     let outcome = loop {
         let is_done = (0..TRIES_PER_READING).any(attempt);
         let waited = began.elapsed();
-        if is_done || waited > LONGEST_STEP {
+        if is_done || waited > Duration::from_micros(crate::knob!("STUCK", 4000)) {
             break is_done;
         } else if waited > LONG {
             std::thread::yield_now();
@@ -93,3 +93,15 @@ pub fn wait<T>(mutex: &Mutex<T>, kind: Guarded) -> MutexGuard<'_, T> {
     WAITED.with(|waited| waited[kind as usize].update(|it| it + began.elapsed()));
     guard
 }
+}
+
+/// A trial's setting, from the environment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}
+pub use knob;

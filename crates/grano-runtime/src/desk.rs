@@ -110,7 +110,7 @@ impl Gauge {
             worked = worked.saturating_sub(spin::waited() - waited);
         }
         let load = worked.div_duration_f32(span) * if self.has_core { 1. } else { ENOUGH_CPU };
-        let kept = 0.5_f32.powf(span.div_duration_f32(SPAN));
+        let kept = 0.5_f32.powf(span.div_duration_f32(SPAN * grano_vat::spin::knob!("SPANS", 1) as u32));
         desk.load.store((kept * desk.load() + (1. - kept) * load).to_bits(), Relaxed);
         (self.since, self.idle, self.thread) =
             (now, Duration::ZERO, Some((thread, cpu_time, spin::waited())));

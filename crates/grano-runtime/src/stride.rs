@@ -141,7 +141,7 @@ impl Pacer {
         let need = ramp(node.busy, NODE_LOAD).max(ramp(own.busy, WORKER_LOAD));
         let gain = ramp(node.at_sockets / node.busy, SOCKETS_PART)
             .min(ramp(node.bytes / node.flushes, PACKET_BYTES));
-        self.stride = Stride(if is_busy { need.min(gain) } else { 0. });
+        self.stride = Stride(if is_busy && grano_vat::spin::knob!("STRIDE", 1) > 0 { need.min(gain) } else { 0. });
         workers[worker].1 = self.stride;
     }
 }

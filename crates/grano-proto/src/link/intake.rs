@@ -228,7 +228,7 @@ impl Intake {
 
     /// What the host takes from the link in this time, and the short wait that keeps it busy.
     fn work(&self, pace: u64, path: Duration) -> u32 {
-        (pace as f32 * (path + SHORT_WAIT).div_duration_f32(TICK)) as u32
+        (pace as f32 * (path + Duration::from_micros(crate::knob!("WAIT", 5000))).div_duration_f32(TICK)) as u32
     }
 
     fn least_floor(&self) -> u32 {

@@ -5,7 +5,7 @@
 use grano_proto::{Activity, PeerId, Verdict};
 use grano_wire::Time;
 
-use super::queue::MOMENT;
+use super::queue::moment;
 use super::{Delivery, Mailbox, Source};
 use crate::cap::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::gate::Entered;
@@ -71,7 +71,7 @@ pub(crate) fn clear_if_plain(
     let (activity, mailbox) = (tenant.activity(), &mut tenant.mailbox);
     let first = mailbox.queue.front().filter(|_| !is_draining && mailbox.is_plain())?;
     let is_last = mailbox.queue.len() == 1;
-    if !is_last && awake >= first.arrived + MOMENT || first.object().has(BUSY | PAUSED | READ | BACKLOGGED) {
+    if !is_last && awake >= first.arrived + moment() || first.object().has(BUSY | PAUSED | READ | BACKLOGGED) {
         return None;
     }
     let entered = Entered::new(first.target.gates());
