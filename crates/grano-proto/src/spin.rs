@@ -93,7 +93,6 @@ pub fn wait<T>(mutex: &Mutex<T>, kind: Guarded) -> MutexGuard<'_, T> {
     WAITED.with(|waited| waited[kind as usize].update(|it| it + began.elapsed()));
     guard
 }
-}
 
 /// A trial's setting, from the environment.
 #[macro_export]
