@@ -15,8 +15,10 @@ use crate::udp::Dedicated;
 
 /// Beyond this many letters, datagrams are dropped, as a full socket would drop them.
 const MOST_DATAGRAMS: usize = 1024;
-/// A load is measured over this long, and each reading counts as much as all before it.
+/// A load is measured over this long.
 pub(crate) const SPAN: Duration = Duration::from_millis(10);
+/// A reading counts half as much after this long. Any sooner, and each burst would bring in a worker.
+const HALF_LIFE: Duration = Duration::from_millis(20);
 /// A thread that has had less than this part of its working time as CPU time never counts as full.
 const ENOUGH_CPU: f32 = 0.65;
 /// A datagram costs about as much as this many bytes of messages.
@@ -110,7 +112,7 @@ impl Gauge {
             worked = worked.saturating_sub(spin::waited() - waited);
         }
         let load = worked.div_duration_f32(span) * if self.has_core { 1. } else { ENOUGH_CPU };
-        let kept = 0.5_f32.powf(span.div_duration_f32(SPAN));
+        let kept = 0.5_f32.powf(span.div_duration_f32(HALF_LIFE));
         desk.load.store((kept * desk.load() + (1. - kept) * load).to_bits(), Relaxed);
         (self.since, self.idle, self.thread) =
             (now, Duration::ZERO, Some((thread, cpu_time, spin::waited())));

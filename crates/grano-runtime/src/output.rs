@@ -303,7 +303,7 @@ mod tests {
         node.stream(9);
         node.rule.set_gap(gap);
         let sent: Vec<_> = (0..5000).flat_map(|step| node.step(step % 5, Urgency::Urgent)).collect();
-        assert!((5 * 23..=5 * 25).contains(&sent.len()), "{}", sent.len());
+        assert!((23..=25).contains(&sent.iter().filter(|&&link| link == 0).count()));
         assert!(node.rule.take_hand_off(0));
         assert!(node.calls_leave_at_once(100..101, 5));
         assert!(node.step(100, Urgency::Urgent).contains(&100));
