@@ -18,7 +18,6 @@ use crate::shared::rota::Rest;
 
 /// The bytes of messages and replies that may wait in one tray. That lasts a busy link through 200 ms without its owner.
 pub const ROOM: usize = 4 << 20;
-const MOST_EXPECTED: usize = 64;
 
 /// A step whose result nobody waits for.
 pub enum Left<H: Host> {
@@ -61,19 +60,12 @@ pub struct Tray<H: Host> {
 struct Contents<H: Host> {
     steps: Vec<(LinkKey, Left<H>)>,
     bytes: usize,
-    /// How many the last lot had. Growing a list costs more than its steps do.
-    last_count: usize,
 }
 
 impl<H: Host> Tray<H> {
     pub fn new() -> Self {
         let (owner, has_any, is_stuck) = Default::default();
-        Tray {
-            owner,
-            has_any,
-            is_stuck,
-            contents: Mutex::new(Contents { steps: Vec::new(), bytes: 0, last_count: 0 }),
-        }
+        Tray { owner, has_any, is_stuck, contents: Mutex::new(Contents { steps: Vec::new(), bytes: 0 }) }
     }
 
     /// The worker whose transport carries the link.
@@ -108,22 +100,19 @@ impl<H: Host> Tray<H> {
             return Err(value);
         }
         contents.bytes += bytes;
-        let (is_first, expected) = (contents.steps.is_empty(), contents.last_count.min(MOST_EXPECTED));
+        contents.steps.push((link, make(value)));
+        let is_first = contents.steps.len() == 1;
         if is_first {
-            contents.steps.reserve(expected);
             self.has_any.store(true, Release);
         }
-        contents.steps.push((link, make(value)));
         Ok(is_first)
     }
 
     /// Has `take` take each step, in order. Only the holder of the link's lock may.
     pub fn empty(&self, mut take: impl FnMut(LinkKey, Left<H>)) {
-        let mut contents = self.contents.lock();
-        let steps = std::mem::take(&mut contents.steps);
-        (contents.bytes, contents.last_count) = (0, steps.len());
-        drop(contents);
-        steps.into_iter().for_each(|(link, step)| take(link, step));
+        let empty = Contents { steps: Vec::new(), bytes: 0 };
+        let Contents { mut steps, .. } = std::mem::replace(&mut *self.contents.lock(), empty);
+        steps.drain(..).for_each(|(link, step)| take(link, step));
         self.is_stuck.store(false, Relaxed);
         let mut contents = self.contents.lock();
         if contents.steps.is_empty() && steps.capacity() <= SPARE_STEPS {
