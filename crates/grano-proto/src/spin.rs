@@ -12,9 +12,6 @@ const LONG: Duration = Duration::from_micros(100);
 /// After this it sleeps. A sleeper is handed the lock, and holds it while it wakes. If that sent the next waiter to
 /// sleep too, all would go on so.
 const LONGEST_AWAKE: Duration = Duration::from_millis(2);
-/// A lock that is held for longer has a holder with no core. Giving up is dear: all that waits for the message's object is
-/// then set aside, where it uses no credit, and put back.
-const LONGEST_STEP: Duration = Duration::from_millis(4);
 const TRIES_PER_READING: usize = 32;
 
 static LONG_WAITS: AtomicUsize = AtomicUsize::new(0);
@@ -45,7 +42,7 @@ pub fn waited_for(kind: Guarded) -> Duration {
     WAITED.with(|waited| waited[kind as usize].get())
 }
 
-/// Spins until `is_done`, but for no longer than the longest batches take. Returns whether it is.
+/// Spins until `is_done`, but for no longer than most batches take. Returns whether it is.
 pub fn briefly(is_done: impl Fn() -> bool) -> bool {
     let attempt = |_| {
         std::hint::spin_loop();
@@ -54,11 +51,8 @@ pub fn briefly(is_done: impl Fn() -> bool) -> bool {
     let began = Instant::now();
     let outcome = loop {
         let is_done = (0..TRIES_PER_READING).any(attempt);
-        let waited = began.elapsed();
-        if is_done || waited > LONGEST_STEP {
+        if is_done || began.elapsed() > 2 * LONG {
             break is_done;
-        } else if waited > LONG {
-            std::thread::yield_now();
         }
     };
     WAITED.with(|waited| waited[Guarded::Link as usize].update(|it| it + began.elapsed()));

@@ -34,8 +34,6 @@ pub(super) struct Reading<Link> {
     pub(super) load: f32,
     /// Each with its traffic.
     pub(super) links: Vec<(Link, u64)>,
-    /// The traffic that its mail from other workers is worth. That would stay if its links left.
-    pub(super) mail: u64,
 }
 
 pub(super) enum Move<Link> {
@@ -120,18 +118,16 @@ impl Balance {
 fn relieve<Link: Copy>(workers: &mut [Reading<Link>], full: f32) -> Vec<Move<Link>> {
     let mut moves = Vec::new();
     let mut order: Vec<_> = (0..workers.len()).collect();
-    // One that is at work already and has half a core to spare comes before a new one, and that before one with only mail.
-    let rank = |&it: &usize| {
-        if it > 0 && workers[it].links.is_empty() { 0.5 + workers[it].load / 4. } else { workers[it].load }
-    };
+    // One that is at work already and has half a core to spare comes before a new one.
+    let rank = |&it: &usize| if it > 0 && workers[it].links.is_empty() { 0.5 } else { workers[it].load };
     order.sort_by(|one, other| rank(one).total_cmp(&rank(other)));
     for (&to, &from) in order.iter().zip(order.iter().rev()).take(order.len() / 2) {
         let mut gap = workers[from].load - workers[to].load;
-        let Reading { load, links, mail } = &mut workers[from];
+        let Reading { load, links } = &mut workers[from];
         if *load < full {
             break;
         }
-        let total = (*mail + links.iter().map(|it| it.1).sum::<u64>()) as f32;
+        let total = links.iter().map(|it| it.1).sum::<u64>() as f32;
         links.sort_by_key(|it| Reverse(it.1));
         for &(link, traffic) in links.iter().filter(|it| it.1 > 0) {
             let part = *load * traffic as f32 / total;
@@ -170,11 +166,7 @@ mod tests {
             let read = |places: &[usize], worker| {
                 let links = (0..needs.len()).filter(|&link| places[link] == worker);
                 let load = links.clone().map(|link| needs[link]).sum::<f32>().min(1.);
-                Reading {
-                    load,
-                    mail: 0,
-                    links: links.map(|link| (link, (needs[link] * 1e6) as u64)).collect(),
-                }
+                Reading { load, links: links.map(|link| (link, (needs[link] * 1e6) as u64)).collect() }
             };
             let mut count = 0;
             for _ in 0..reviews {
@@ -265,15 +257,8 @@ mod tests {
 
     #[test]
     fn a_full_worker_whose_link_is_too_heavy_to_move_gives_up_tasks() {
-        let workers = [1., 0.4].map(|load| Reading { load, links: vec![((), 1)], mail: 0 });
+        let workers = [1., 0.4].map(|load| Reading { load, links: vec![((), 1)] });
         assert!(matches!(Balance::default().review(workers.into(), 1)[..], [Move::Tasks { from: 0, to: 1 }]));
-    }
-
-    #[test]
-    fn a_lone_link_leaves_a_worker_that_is_half_full_of_mail_for_one_that_has_none() {
-        let workers = [(0.7, vec![(0, 9)], 0), (0.4, vec![], 9), (1., vec![(1, 9)], 9), (0., vec![], 0)];
-        let workers = workers.map(|(load, links, mail)| Reading { load, links, mail });
-        assert!(matches!(Balance::default().review(workers.into(), 1)[..], [Move::Link { link: 1, to: 3 }]));
     }
 
     #[test]

@@ -17,8 +17,6 @@ use crate::udp::UdpSockets;
 
 /// Each takes several system calls.
 const MOVES_PER_TURN: usize = 8;
-/// A message that another worker has read costs about as much as this many bytes of traffic.
-const MAIL_BYTES: u64 = 200;
 /// The pause after a worker or a socket could not be made.
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -36,8 +34,6 @@ pub(crate) struct Spreading {
     places: HashMap<LinkId, Place>,
     /// How many links each worker has been given. The first's count stays zero.
     given: Vec<usize>,
-    /// Each worker's mail in the last few reviews, as traffic.
-    mail: Vec<u64>,
     /// The links that will go to another worker, once the first has them.
     plan: Vec<(LinkId, WorkerId)>,
     balance: Balance,
@@ -53,7 +49,6 @@ impl Spreading {
         Self {
             crew,
             places,
-            mail: vec![0; given.len()],
             given,
             plan,
             balance,
@@ -187,11 +182,8 @@ impl Spreading {
     fn review(&mut self, now: Time, is_steady: impl Fn(LinkId) -> bool) {
         let reviews = (now - std::mem::replace(&mut self.last_review, now)).div_duration_f32(SPAN) as u32;
         let loads = self.crew.envs().map(|env| env.desk.load()).chain(std::iter::repeat(0.));
-        for (mail, count) in self.mail.iter_mut().zip(self.crew.vat.take_mail_counts()) {
-            *mail = *mail * 3 / 4 + MAIL_BYTES * u64::from(count);
-        }
         let mut workers: Vec<_> =
-            loads.zip(&self.mail).map(|(load, &mail)| Reading { load, links: Vec::new(), mail }).collect();
+            loads.take(self.given.len()).map(|load| Reading { load, links: Vec::new() }).collect();
         let may_give = self.is_restless || workers[0].load >= FULL;
         self.places.retain(|&link, place| {
             place.lately = place.lately * 3 / 4 + place.traffic.take();

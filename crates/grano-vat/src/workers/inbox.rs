@@ -1,8 +1,8 @@
 //! What is left for a worker by a thread that cannot take its lock.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use crossbeam_queue::SegQueue;
 use grano_proto::{Hand, PeerId, SessionId, WorkerId};
@@ -22,9 +22,6 @@ pub(crate) struct Inbox {
     pub commands: SegQueue<Command>,
     mail: Mutex<Vec<(PeerId, Mail)>>,
     has_mail: AtomicBool,
-    /// A bit for each worker that has left mail in this tick, and how much has been opened since anybody asked.
-    senders: AtomicU32,
-    pub(super) opened: AtomicU32,
 }
 
 /// News for one peer's mailbox. It is all opened before the next message is queued there, so it keeps its place.
@@ -55,8 +52,7 @@ pub(crate) enum Mail {
 
 impl Inbox {
     pub fn new(env: Arc<dyn Env>) -> Arc<Inbox> {
-        let (commands, mail, has_mail, senders, opened) = Default::default();
-        Arc::new(Inbox { env, commands, mail, has_mail, senders, opened })
+        Arc::new(Inbox { env, commands: SegQueue::new(), mail: Mutex::default(), has_mail: false.into() })
     }
 
     #[inline]
@@ -75,7 +71,6 @@ impl Inbox {
         all.push((peer, mail));
         if all.len() == 1 {
             self.has_mail.store(true, SeqCst);
-            self.senders.fetch_or(1 << super::current_worker().0, Relaxed);
             drop(all);
             self.env.wake();
         }
@@ -120,23 +115,13 @@ impl Tables {
         let mut all = std::mem::replace(&mut *waiting, std::mem::take(&mut self.spare_mail));
         drop(waiting);
         self.refresh();
-        self.inbox.opened.fetch_add(all.len() as u32, Relaxed);
         for (peer, mail) in all.drain(..) {
-            if let Mail::Message(delivery) | Mail::Local(delivery) = &mail {
-                self.favourites.count(|| delivery.object().id(), self.id, &self.common.claims);
-            }
             if self.has_tenant(peer) {
                 self.open(peer, mail);
             }
         }
         all.shrink_to(SPARE_MAIL);
         self.spare_mail = all;
-    }
-
-    /// Call it every tick.
-    pub(super) fn review_favourites(&mut self) {
-        let senders = self.inbox.senders.swap(0, Relaxed) & !(1 << self.id.0);
-        self.favourites.tick(senders.count_ones(), &self.common.claims);
     }
 
     /// Queues a message from this node, unless it is beyond its ration. It must then be refused.

@@ -5,7 +5,6 @@
 //! It is then left in that one's [inbox]. A step that must see the [whole] node at rest takes every worker's lock.
 
 mod claims;
-mod favourites;
 mod inbox;
 mod owners;
 mod tick;
@@ -23,7 +22,6 @@ use grano_wire::ObjectId;
 use parking_lot::{Mutex, MutexGuard};
 
 pub(crate) use self::claims::Claims;
-pub(crate) use self::favourites::Favourites;
 pub(crate) use self::inbox::{Inbox, Mail};
 pub(crate) use self::tick::Reviews;
 pub use self::trace::{Queues, Standstills};
@@ -159,12 +157,6 @@ impl Vat {
         place.get_or_init(|| Box::new(Worker::new(whole.another(tables))));
         self.workers.first.is_alone.store(false, Relaxed);
         Some(id)
-    }
-
-    /// How many messages each worker has been left by others since the last call. They are work that no link of its own
-    /// has brought.
-    pub fn take_mail_counts(&self) -> impl Iterator<Item = u32> {
-        self.workers.iter().map(|worker| worker.inbox.opened.swap(0, Relaxed))
     }
 
     /// The worker at which this object's messages wait, or this thread's if none do.

@@ -80,7 +80,6 @@ impl Vat {
 
     pub(crate) fn tick_worker(&self, state: &mut State) {
         state.host.open_mail();
-        state.host.review_favourites();
         state.host.refresh();
         let peers = state.host.take_stirred();
         let (review, number) = (rationing::review(self, &mut state.host, &peers), state.host.id.0);
