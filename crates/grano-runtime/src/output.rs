@@ -35,6 +35,9 @@ const LINK_OVERLAP_GAP: Duration = Duration::from_millis(1);
 const BUSY_LEAD: Duration = Duration::from_millis(10);
 const LONGEST_LEAD: Duration = Duration::from_millis(30);
 
+/// A heavy link rests only until it has about this many bytes. More would save nothing, and hold its lock for long.
+const FULL_FLUSH: u128 = 24 << 10;
+
 /// A link that has had no output for this many waits is unlikely to get company, and does not wait.
 const SILENT_WAITS: u32 = 4;
 
@@ -75,6 +78,8 @@ struct LinkState {
     leave_by: Option<Time>,
     last_offer: Option<Time>,
     last_sent: Option<Time>,
+    /// How long it takes to gather [`FULL_FLUSH`], by its last flush, and when that was.
+    filling: Option<(Duration, Time)>,
     /// A hand-off waits with its ordinary output.
     has_hand_off: bool,
     last_overlap: Option<Time>,
@@ -105,6 +110,17 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         self.gap = gap;
     }
 
+    /// Notes what the flush of a link that it has just named came to.
+    pub(crate) fn flushed(&mut self, link: Link, bytes: u64) {
+        if !self.gap.is_zero()
+            && let Some(state) = self.links.get_mut(&link).filter(|_| bytes > 0)
+        {
+            let took = state.filling.map_or(self.gap, |(_, before)| self.now - before);
+            let filling = (took.as_nanos() * FULL_FLUSH / u128::from(bytes)).min(u64::MAX.into());
+            state.filling = Some((Duration::from_nanos(filling as u64), self.now));
+        }
+    }
+
     /// Whether a hand-off has waited for the flush that [`Self::next_ordinary`] has just named.
     pub(crate) fn take_hand_off(&mut self, link: Link) -> bool {
         self.links.get_mut(&link).is_some_and(|state| std::mem::take(&mut state.has_hand_off))
@@ -126,8 +142,8 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         let last_offer = state.last_offer.replace(now);
         let is_streaming = state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD + self.gap)
             && self.overlaps.are_frequent(now);
-        let rest =
-            state.last_sent.filter(|_| is_streaming).map_or(Duration::ZERO, |last| last + self.gap - now);
+        let gap = state.filling.map_or(self.gap, |(filling, _)| filling.min(self.gap));
+        let rest = state.last_sent.filter(|_| is_streaming).map_or(Duration::ZERO, |last| last + gap - now);
         self.now = now;
         let wait = match urgency {
             Urgency::Urgent => {
@@ -307,6 +323,22 @@ mod tests {
         assert!(node.rule.take_hand_off(0));
         assert!(node.calls_leave_at_once(100..101, 5));
         assert!(node.step(100, Urgency::Urgent).contains(&100));
+    }
+
+    #[test]
+    fn a_heavy_link_rests_only_until_it_has_a_full_flush() {
+        let (mut node, mut flushes) = (Model::default(), Vec::new());
+        node.stream(9);
+        node.rule.set_gap(TICK / 10);
+        let mut waiting = 0;
+        for step in 0..5000 {
+            waiting += 200;
+            if node.step(step % 5, Urgency::Urgent).contains(&0) {
+                node.rule.flushed(0, waiting);
+                flushes.push(std::mem::take(&mut waiting));
+            }
+        }
+        assert!(flushes[3..].iter().all(|bytes| (20_000..28_000).contains(bytes)), "{flushes:?}");
     }
 
     #[test]
