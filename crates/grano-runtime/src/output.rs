@@ -154,7 +154,7 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
                 rest
             }
             Urgency::Plenty => Duration::ZERO,
-            Urgency::Normal | Urgency::Upkeep => {
+            Urgency::Normal | Urgency::Aside | Urgency::Upkeep => {
                 let is_active = last_offer.is_some_and(|last| now < last + SILENT_WAITS * hold);
                 let busy_wait = (round_trip / WAITS_IN_ROUND_TRIP).clamp(BUSY_WAIT, LONGEST_PATH_WAIT);
                 [(is_streaming, busy_wait), (is_active, hold)]
