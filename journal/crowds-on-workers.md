@@ -2,7 +2,7 @@
 
 [The last round](crowds.md) left a node admitting 1,000 clients a second, with a share p99 of 623 ms among 40,000, and every WebSocket on its first worker.
 
-All figures are from `bench crowd` in `--release` builds, on ten cores of a virtual machine whose other cores were full. Each is **one run**. The clients take more CPU than the node, so 100,000 and 200,000 did not fit, and **those targets are unmeasured**.
+All figures are from `bench crowd` in `--release` builds, on ten cores of a virtual machine whose other cores were full. Each is **one run**. The clients take more CPU than the node, so 100,000 did not fit and 200,000 were not tried: **those targets are not shown**.
 
 ## Where admission's time goes
 
@@ -50,8 +50,15 @@ The node has four threads and four cores. Clients arrive at 5,000 a second, and 
 | 40,000 over UDP, no lines | `cbb0bd26`, 53706 | Never | | | 1,737 ms |
 | The same. 20 links broke, while the benchmark was 1.6 s late. | `fecf057a`, 53706 | 15.3 s | 6.5 ms | 112 ms | 40 ms |
 | The same, with the benchmark's timers mended too | `93ec0194`, 53706 | 8.2 s | 3.0 ms | 32 ms | 23 ms |
+| 18,000 WebSockets, with heartbeats spread over the tick and Later mended; 10 lines a second | `74b7b600`, 53710 | 4.0 s | 1.9 ms | 6.7 ms | 1.3 ms |
+| The same, no lines | `74b7b600`, 53712 | 3.6 s | 2.0 ms | 8.3 ms | 2.0 ms |
+| 40,000 over UDP, no lines | `74b7b600`, 53711 | 8.1 s | 1.9 ms | 8.6 ms | 1.4 ms |
+| 100,000 over UDP | `74b7b600`, 53713 | Never | | | 6,619 ms |
 
 At `93ec0194`, 50,000 followers over UDP were in after 10.5 s, and all back 19.7 s after a kill (seed 53708). Most changes were measured in groups, so their own gains are not known.
+`74b7b600` also has other work on [calls and packets](packets-by-cause.md). Spreading the heartbeats helps the benchmark's threads as much as the node, and real browsers share no thread.
+
+**With 100,000 the run collapsed:** most links broke, and 9,603 were in after a minute. The clients used 5.8 of their 6 cores and ran seconds late, while the node used 2.7 of 4. So it says little of the node, but does not clear it. Repeat it with 16 cores for the clients.
 
 ## What stands in the way
 

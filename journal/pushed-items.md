@@ -35,6 +35,6 @@ The 69 µs of [the earlier page](crowds.md) was at one line a second, where hear
 ## What stands in the way
 
 In the second row the kernel has 46% of the time, or 15 µs, and 17% of all is waking the receiver, which loopback charges to the sender. `grano-proto` has 20%, thinly spread over first touches of each link's 5 kB.
-Over UDP each Part still draws an acknowledgement. NATS took 23 µs here earlier, without encryption.
+Over UDP each Part drew an acknowledgement in these builds. NATS took 23 µs here earlier, without encryption.
 
-**Cost.** Each call of `next` has 5 bytes more, and a reader may hold 16 KiB that she has not asked for one by one. A Part that is lost is repaired after 200 ms, as a one-way message is.
+**Cost.** Each call of `next` has 5 bytes more, and a reader may hold 16 KiB that she has not asked for one by one. A Part that is lost is repaired only as soon as a one-way message is, which may take 1.5 s.
