@@ -219,10 +219,10 @@ impl Group {
                 || self.state.lock().acks.get(&id).is_some_and(|it| it.term == term && !it.stance.may_begin)
         };
         let have_none =
-            |members: Membership| *members.log_id() <= applied && members.voter_ids().all(has_none);
+            |members: &Membership| *members.log_id() <= applied && members.voter_ids().all(has_none);
         raft::term_of(applied) == term
             || !Rule::NoOpenBeginning.holds()
-            || !self.log.has_beginning_after(applied) && have_none(self.membership())
+            || !self.log.has_beginning_after(applied) && have_none(&self.membership())
     }
 
     fn renew_lease(&self) {

@@ -1,3 +1,4 @@
+mod spacing;
 mod writes;
 
 use std::{
@@ -39,7 +40,16 @@ pub enum Lease {
 pub struct Leadership(Arc<Inner>);
 
 type Observer = Box<dyn Fn(Lease) + Send + Sync>;
-type Waiter = oneshot::Sender<Result<()>>;
+
+/// Who waits for a write, and what is kept until its outcome is known.
+struct Waiter(oneshot::Sender<Result<()>>, Box<dyn Send>);
+
+impl Waiter {
+    fn tell(self, outcome: Result<()>) {
+        drop(self.1);
+        drop(self.0.send(outcome));
+    }
+}
 
 struct Inner {
     home: MemberId,
@@ -176,29 +186,36 @@ impl Leadership {
     /// `Ok` means synced on a majority and visible to reads. After [`Error::Ended`] or
     /// [`Error::Storage`] the outcome is unknown and every later write fails too.
     pub fn write(&self, batch: Batch) -> Commit {
-        self.queue(batch, QUEUE_BYTES)
+        self.queue(batch, QUEUE_BYTES, ())
     }
 
     /// Like [`Self::write`], but never [`Error::Busy`]. The caller bounds how much of this may wait.
     pub fn write_admitted(&self, batch: Batch) -> Commit {
-        self.queue(batch, usize::MAX)
+        self.write_holding(batch, ())
     }
 
-    fn queue(&self, batch: Batch, room: usize) -> Commit {
-        let (waiter, outcome) = oneshot::channel();
+    /// The same, and keeps `held` until the outcome is known, whether or not anybody waits for that.
+    /// Dropping it must be quick, and must not use the ledger.
+    pub fn write_holding(&self, batch: Batch, held: impl Send + 'static) -> Commit {
+        self.queue(batch, usize::MAX, held)
+    }
+
+    fn queue(&self, batch: Batch, room: usize, held: impl Send + 'static) -> Commit {
+        let (sender, outcome) = oneshot::channel();
+        let waiter = Waiter(sender, Box::new(held));
         let mut queue = self.0.queue.lock();
         match self.check().and_then(|()| batch.into_bytes()) {
-            Ok(bytes) if queue.bytes + bytes.len() > room => drop(waiter.send(Err(Error::Busy))),
+            Ok(bytes) if queue.bytes + bytes.len() > room => waiter.tell(Err(Error::Busy)),
             Ok(bytes) => {
                 let (before, after) = (queue.bytes, queue.bytes + bytes.len() + BATCH_OVERHEAD);
                 queue.bytes = after;
                 queue.batches.push_back((bytes, waiter));
                 drop(queue);
-                if writes::is_news(before, after) {
+                if spacing::is_news(before, after) {
                     self.0.queued.notify_one();
                 }
             }
-            Err(error) => drop(waiter.send(Err(error))),
+            Err(error) => waiter.tell(Err(error)),
         }
         Commit(outcome)
     }
@@ -360,7 +377,7 @@ impl Leadership {
         lease.end(&error);
         drop(lease);
         let waiting = std::mem::take(&mut *self.0.queue.lock());
-        waiting.batches.into_iter().for_each(|(_, waiter)| drop(waiter.send(Err(error.clone()))));
+        waiting.batches.into_iter().for_each(|(_, waiter)| waiter.tell(Err(error.clone())));
         let _ = self.0.ended.set(error);
     }
 }

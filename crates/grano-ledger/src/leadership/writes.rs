@@ -1,25 +1,24 @@
 //! Turns a leadership's queue of batches into log entries, several of which may be on their way at once.
 
-use std::{collections::VecDeque, pin::pin, time::Duration};
+use std::{collections::VecDeque, pin::pin};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesOrdered};
 use openraft::{async_runtime::WatchReceiver, metrics::RaftServerMetrics};
 use tokio::time::Instant;
 
-use super::{BATCH_OVERHEAD, Leadership, Waiter, superseded};
+use super::{
+    BATCH_OVERHEAD, Leadership, Waiter,
+    spacing::{ENTRY_BYTES, Spacing},
+    superseded,
+};
 use crate::{
     BULK,
     raft::{Command, Outcome, Raft, Types},
-    time::{BUSY_TICK, ms},
+    time::BUSY_TICK,
     wire::MAX_WINDOW,
 };
 
-/// Batches share a log entry up to this size.
-const ENTRY_BYTES: usize = 1 << 20;
-/// An entry costs far more than a small batch. So one that is not full leaves no sooner than this after the one
-/// before, unless all have been committed.
-const SPACING: Duration = ms(4);
 const MOST_ENTRIES: usize = 128;
 
 struct Proposal {
@@ -37,7 +36,7 @@ impl Leadership {
             () = self.propose_until_fenced(&raft, &mut open) => superseded(),
         };
         self.end(error.clone());
-        open.into_iter().flat_map(|it| it.waiters).for_each(|waiter| drop(waiter.send(Err(error.clone()))));
+        open.into_iter().flat_map(|it| it.waiters).for_each(|waiter| waiter.tell(Err(error.clone())));
     }
 
     /// If Raft itself fails, the group ends us.
@@ -48,47 +47,47 @@ impl Leadership {
         let propose = |&Proposal { number, ref changes, .. }: &Proposal| {
             raft.client_write(Command::Write { epoch: self.0.epoch, changes: changes.clone(), number })
         };
-        let (mut latest, mut latest_at) = (0, Instant::now());
+        let (mut latest, mut spacing) = (0, Spacing::new(Instant::now()));
         loop {
             let mut election = pin!(next_election(raft));
             let mut outcomes: FuturesOrdered<_> = open.iter().map(propose).collect();
             loop {
                 let bytes: usize = open.iter().map(|it| it.changes.len()).sum();
                 // A file's chunk is no sign that more writes are about to come.
-                let not_before =
-                    open.iter().any(|it| !it.changes.ends_with(&BULK)).then_some(latest_at + SPACING);
+                let waits = open.iter().any(|it| !it.changes.ends_with(&BULK)).then(|| spacing.waits());
                 tokio::select! {
-                    biased;
-                    Some(response) = outcomes.next() => match response.map(|it| it.data) {
-                        Ok(Outcome::Fenced) => return,
-                        Ok(Outcome::Early) | Err(_) => break,
-                        Ok(_) => {
-                            let (waiters, outcome) = (open.pop_front().expect("it was proposed").waiters, self.check());
-                            waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
-                        }
-                    },
-                    () = &mut election => break,
-                    () = self.entry_is_due(not_before), if open.len() < MOST_ENTRIES && bytes < MAX_WINDOW => {
-                        (latest, latest_at) = (latest + 1, Instant::now());
-                        let proposal = self.take_entry(latest);
-                        outcomes.push_back(propose(&proposal));
-                        open.push_back(proposal);
-                    }
-                }
+                                    biased;
+                                    Some(response) = outcomes.next() => match response.map(|it| it.data) {
+                                        Ok(Outcome::Fenced) => return,
+                                        Ok(Outcome::Early) | Err(_) => break,
+                                        Ok(_) => {
+                                            let (waiters, outcome) = (open.pop_front().expect("it was proposed").waiters, self.check());
+                                            waiters.into_iter().for_each(|waiter| waiter.tell(outcome.clone()));
+                                        }
+                                    },
+                                    () = &mut election => break,
+                                    () = self.entry_is_due(waits), if open.len() < MOST_ENTRIES && bytes < MAX_WINDOW => {
+                                        latest += 1;
+                spacing.note_entry(Instant::now());
+                                        let proposal = self.take_entry(latest);
+                                        outcomes.push_back(propose(&proposal));
+                                        open.push_back(proposal);
+                                    }
+                                }
             }
             tokio::time::sleep(BUSY_TICK).await;
         }
     }
 
-    async fn entry_is_due(&self, not_before: Option<Instant>) {
+    async fn entry_is_due(&self, waits: Option<[(Instant, usize); 2]>) {
         let until_queued = async |bytes| {
             while self.0.queue.lock().bytes < bytes {
                 self.0.queued.notified().await;
             }
         };
         until_queued(1).await;
-        if let Some(time) = not_before {
-            let _ = tokio::time::timeout_at(time, until_queued(ENTRY_BYTES)).await;
+        for (time, bytes) in waits.into_iter().flatten().filter(|&(time, _)| time > Instant::now()) {
+            let _ = tokio::time::timeout_at(time, until_queued(bytes)).await;
         }
     }
 
@@ -113,9 +112,4 @@ fn next_election(raft: &Raft) -> impl Future<Output = ()> {
     let mut metrics = raft.server_metrics();
     let before = standing(&metrics.borrow_and_update());
     async move { while metrics.changed().await.is_ok() && standing(&metrics.borrow_watched()) == before {} }
-}
-
-/// Whether a queue that has grown so has become worth a look.
-pub(super) fn is_news(before: usize, after: usize) -> bool {
-    before == 0 || (before < ENTRY_BYTES && after >= ENTRY_BYTES)
 }

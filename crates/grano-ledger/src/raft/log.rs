@@ -53,7 +53,7 @@ struct State {
     /// How many of the tail's entries are synced, and their size.
     synced: usize,
     synced_bytes: usize,
-    memberships: Vec<Membership>,
+    memberships: Vec<Arc<Membership>>,
     /// The entries that begin a leadership.
     beginnings: Vec<LogId>,
     bytes_appended: u64,
@@ -64,7 +64,7 @@ impl State {
         self.last = Some(entry.log_id);
         self.bytes_appended += size_of_entry(entry) as u64;
         if let EntryPayload::Membership(membership) = &entry.payload {
-            self.memberships.push(Membership::new(self.last, membership.clone()));
+            self.memberships.push(Membership::new(self.last, membership.clone()).into());
         } else if let EntryPayload::Normal(Command::Begin { .. }) = entry.payload {
             self.beginnings.push(entry.log_id);
         }
@@ -205,7 +205,7 @@ impl Log {
         self.state.lock().purged
     }
 
-    pub(crate) fn membership(&self) -> Option<Membership> {
+    pub(crate) fn membership(&self) -> Option<Arc<Membership>> {
         self.state.lock().memberships.last().cloned()
     }
 

@@ -97,7 +97,7 @@ impl Tenure {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct State {
     applied: Option<LogId>,
-    membership: Membership,
+    membership: Arc<Membership>,
     tenure: Tenure,
     generation: u64,
 }
@@ -169,7 +169,7 @@ impl Machine {
         self.state.read().tenure
     }
 
-    pub(crate) fn membership(&self) -> Membership {
+    pub(crate) fn membership(&self) -> Arc<Membership> {
         self.state.read().membership.clone()
     }
 
@@ -214,7 +214,10 @@ impl Machine {
 impl State {
     fn into_snapshot(self, view: Option<Box<dyn Read>>) -> Snapshot {
         Snapshot {
-            meta: SnapshotMeta { last_log_id: self.applied, last_membership: self.membership },
+            meta: SnapshotMeta {
+                last_log_id: self.applied,
+                last_membership: Arc::unwrap_or_clone(self.membership),
+            },
             snapshot: Image { tenure: self.tenure, generation: self.generation, view },
         }
     }
@@ -233,7 +236,7 @@ impl RaftStateMachine<Types> for Machine {
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
-        Ok((self.applied(), self.membership()))
+        Ok((self.applied(), Arc::unwrap_or_clone(self.membership())))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
@@ -256,7 +259,7 @@ impl RaftStateMachine<Types> for Machine {
                         state.tenure.execute(entry.log_id.leader_id.term, command, &prefix, &mut puts)?
                     }
                     EntryPayload::Membership(membership) => {
-                        state.membership = Membership::new(state.applied, membership);
+                        state.membership = Membership::new(state.applied, membership).into();
                         Outcome::Done
                     }
                 };
@@ -286,8 +289,12 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
         let Image { tenure, generation, .. } = image;
-        let state =
-            State { applied: meta.last_log_id, membership: meta.last_membership.clone(), tenure, generation };
+        let state = State {
+            applied: meta.last_log_id,
+            membership: meta.last_membership.clone().into(),
+            tenure,
+            generation,
+        };
         self.save(state, Vec::new(), Until::Synced).await?;
         self.changed.notify_one();
         Ok(())

@@ -13,6 +13,7 @@ use grano_vat::{Cap, Error, ErrorKind, Gates, Limit, Result, Role, turn};
 
 use super::inquiry::ended_meanwhile;
 use super::{Access, SavedLimits};
+use crate::durable::PATIENCE;
 use crate::durable::grants::record::GrantRecord;
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::LeaderTerm;
@@ -243,9 +244,16 @@ impl Request {
         record.index(tenant.grant_key(id), &mut batch);
         term.note_granting(tenant.key, &mut batch)?;
         let (writer, space) = (term.clone(), tenant.space);
-        services
-            .finish(async move { writer.write_in_turn(space, batch).await.map(|()| drop(place)) })
-            .await?;
+        match term.admission(space).try_admit(&batch) {
+            Some(turn) => {
+                let writing = async { term.write_holding(space, (turn, place), batch)?.await };
+                services.await_outcome(PATIENCE, writing).await?;
+            }
+            None => {
+                let writing = async move { writer.write_in_turn(space, batch).await.map(|()| drop(place)) };
+                services.finish(writing).await?;
+            }
+        }
 
         Ok(Grant { id, ticket: Ticket::at(tenant.services().address(&term)?, tenant.key, secret) })
     }

@@ -49,7 +49,7 @@ impl Tenant {
         let revoking =
             self.revoke(term, &[id], false, None, Error::new(ErrorKind::Revoked, "revoked by its host"))?;
         let services = self.services();
-        Ok(services.finish_within(term.patience_for_revoking(&services.core), revoking).await? > 0)
+        Ok(services.finish_in_place(term.patience_for_revoking(&services.core), revoking).await? > 0)
     }
 
     /// Queues the deletion of these grants and closes their gates, at once. The future waits for the rest, and says
@@ -68,8 +68,9 @@ impl Tenant {
         let mut under_way = memory.grants.lock();
         for &id in ids {
             let key = self.grant_key(id);
-            crate::durable::posts::spared::note_revocation(term, key, deleted, &mut batch)?;
-            let Some(record) = term.read::<GrantRecord>(&key.record())? else {
+            let record = term.read::<GrantRecord>(&key.record())?;
+            crate::durable::posts::spared::note_revocation(term, key, record.is_some(), deleted, &mut batch)?;
+            let Some(record) = record else {
                 // Its revocation, or an ancestor's, may be waiting still. An id is public, so this closes nothing.
                 for gate in
                     term.gates.all(id).into_iter().filter(|gate| term.gates.grant_of(gate) == Some(key))

@@ -294,7 +294,11 @@ impl LeaderTerm {
         self.queue(batch, Leadership::write_admitted)
     }
 
-    fn queue(&self, batch: Batch, write: fn(&Leadership, Batch) -> grano_ledger::Commit) -> Result<Commit> {
+    fn queue(
+        &self,
+        batch: Batch,
+        write: impl FnOnce(&Leadership, Batch) -> grano_ledger::Commit,
+    ) -> Result<Commit> {
         if self.still.is_some() {
             return Err(Error::failed(crate::retry::SAVE_WAITS));
         }
@@ -330,11 +334,16 @@ impl LeaderTerm {
 
     /// Like [`Self::write`], for a peer's write that has been admitted. A full queue does not refuse it.
     pub fn write_in(&self, space: Space, place: Place, batch: Batch) -> Result<Commit> {
+        Ok(self.write_holding(space, (), batch)?.inspect(move |_| drop(place)).boxed())
+    }
+
+    /// The same, but the ledger keeps `held`, which has the write's place, until the outcome is known. So nobody need poll.
+    pub fn write_holding(&self, space: Space, held: impl Send + 'static, batch: Batch) -> Result<Commit> {
         let removed = self.removed.read();
         if removed.contains(&space) {
             return Err(Error::not_delivered("the peer has been removed"));
         }
-        Ok(self.queue(batch, Leadership::write_admitted)?.inspect(move |_| drop(place)).boxed())
+        self.queue(batch, |leadership, batch| leadership.write_holding(batch, held))
     }
 
     /// Waits for a tenant's turn, and then for its write to commit. Run it in a task of its own: a

@@ -102,6 +102,7 @@ pub(in crate::durable) async fn spare(
 pub(in crate::durable) fn note_revocation(
     term: &LeaderTerm,
     grant: GrantKey,
+    has_record: bool,
     deleted: Option<&ObjectName>,
     batch: &mut Batch,
 ) -> Result<()> {
@@ -109,7 +110,7 @@ pub(in crate::durable) fn note_revocation(
     let ends = match term.read::<Spared>(&key)? {
         Some(spared) => Some(&spared.sender) != deleted,
         // One may be queued.
-        None => term.read_bytes(&grant.record())?.is_some(),
+        None => has_record,
     };
     if ends {
         batch.delete(&key);
