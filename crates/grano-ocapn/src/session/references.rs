@@ -3,10 +3,7 @@
 use std::cell::Cell;
 
 use grano_proto::{Exports, Hasher, Imports};
-use grano_vat::{
-    Cap,
-    wire::{ExportId, ObjectId},
-};
+use grano_vat::{Cap, wire::ExportId};
 use tokio_util::sync::CancellationToken;
 
 use super::{Session, Violation};
@@ -132,12 +129,11 @@ impl Session {
 
     /// Counts one more mention of one of their exports, which is kept until a matching [`Self::let_go`].
     pub(super) fn hold(&mut self, position: Position) {
-        // OCapN names an object only by its position.
-        self.imports.receive(ONLY, ONLY, (ExportId(position), ObjectId(position)), 1);
+        self.imports.receive(ONLY, ExportId(position), 1);
     }
 
     pub(super) fn let_go(&mut self, position: Position) {
-        let row = self.imports.find(ONLY, ONLY, ExportId(position), ObjectId(position));
+        let row = self.imports.find(ONLY, ExportId(position));
         self.imports.drop_handle(row.expect("it was held"));
         // `releases` decides how long it waits.
         self.imports.ripen();

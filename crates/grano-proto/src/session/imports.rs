@@ -1,12 +1,11 @@
 //! The import table: one row for each export that a local peer holds, however many handles it has.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, Hash};
+use std::hash::Hash;
 
-use grano_wire::{Error, ExportId, ObjectId};
+use grano_wire::{Error, ExportId};
 
-use crate::index::Index;
-use crate::slab::{Hasher, Pages};
+use crate::slab::{Hasher, Pages, Slab};
 use crate::table::Table;
 
 /// In a row's `handles`: it is in a list of dropped rows.
@@ -16,117 +15,141 @@ const YOUNG_ROWS: usize = 1024;
 /// An import that is received this often gives most of its count back, so that no count overflows.
 const SURPLUS: u32 = 1 << 20;
 
-#[derive(Clone, Copy)]
+/// In a row's number: it is among the strays.
+const STRAY: u32 = 1 << 31;
+/// How many rows one import may add to the table.
+const GROWTH: u32 = 256;
+/// The table grows only to this many rows, and a quarter more than its imports.
+const FIRST_ROWS: u32 = 16;
+
+/// It is vacant if `handles` is zero, because one whose last handle is dropped is [`LISTED`].
+#[derive(Clone, Copy, Default)]
 struct Row<S> {
-    export: ExportId,
-    /// Of the holder and the object. Two that collide only look like twins.
-    hash: u32,
+    /// The high half of the export's identifier.
+    generation: u32,
     session: S,
     /// Sendings that have arrived and not been released.
     received: u32,
     handles: u32,
 }
 
-/// The imports of any number of sessions and local peers, which are told apart by numbers.
+const _: () = assert!(size_of::<Row<u32>>() == 16);
+
+/// The imports of any number of sessions with one other party, which are told apart by numbers.
 ///
 /// A row with no handle left waits a little, and is revived if its export comes again.
 pub struct Imports<S = u32> {
+    /// By the low half of the export's identifier, which a host takes from its own dense table.
     rows: Pages<Row<S>>,
-    free: Vec<u32>,
-    /// By holder and object, which also answers whether a holder has an object at all.
-    index: Index,
-    /// Further rows of a holder for the same object, behind other gates. By hash, session and export.
-    twins: Table<(u32, S, ExportId), u32>,
+    /// Those whose place is taken, as by a broken session's import, or is too far out. With that low half.
+    strays: Slab<(u32, Row<S>), 4>,
+    stray_slots: Table<(S, ExportId), u32>,
+    len: u32,
     /// Why the few rows that are known to have broken did.
     pub failures: BTreeMap<u32, Error>,
     young: Vec<u32>,
     ripe: Vec<u32>,
-    hasher: Hasher,
 }
 
-impl<S: Copy + Eq + Hash> Imports<S> {
+fn halves(export: ExportId) -> (u32, u32) {
+    (export.0 as u32, (export.0 >> 32) as u32)
+}
+
+impl<S: Copy + Default + Eq + Hash> Imports<S> {
     pub fn new(hasher: Hasher) -> Self {
         Imports {
             rows: Pages::default(),
-            free: Vec::new(),
-            index: Index::default(),
-            twins: Table::new(&hasher),
+            strays: Slab::default(),
+            stray_slots: Table::new(&hasher),
+            len: 0,
             failures: BTreeMap::new(),
             young: Vec::new(),
             ripe: Vec::new(),
-            hasher,
         }
     }
 
     pub fn len(&self) -> usize {
-        self.index.len() + self.twins.len()
+        self.len as usize
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.len == 0
     }
 
-    fn hash(&self, holder: u32, object: ObjectId) -> u32 {
-        self.hasher.hash_one((holder, object)) as u32
-    }
-
-    fn first(&self, hash: u32) -> Option<u32> {
-        self.index.find(hash, |slot| self.rows[slot].hash == hash)
+    /// The low half of a row's export, and the row.
+    #[inline]
+    fn row(&mut self, slot: u32) -> (u32, &mut Row<S>) {
+        if slot & STRAY == 0 {
+            return (slot, &mut self.rows[slot]);
+        }
+        let (place, row) = &mut self.strays[slot & !STRAY];
+        (*place, row)
     }
 
     /// The row, which stays where it is while it has a handle.
-    pub fn find(&self, session: S, holder: u32, export: ExportId, object: ObjectId) -> Option<u32> {
-        let hash = self.hash(holder, object);
-        let is_it = |&slot: &u32| (self.rows[slot].session, self.rows[slot].export) == (session, export);
-        self.first(hash).filter(is_it).or_else(|| self.twins.get(&(hash, session, export)).copied())
+    #[inline]
+    pub fn find(&self, session: S, export: ExportId) -> Option<u32> {
+        let (place, generation) = halves(export);
+        match self.rows.get(place) {
+            Some(row) if row.handles != 0 && (row.session, row.generation) == (session, generation) => {
+                Some(place)
+            }
+            _ => self.stray_slots.get(&(session, export)).copied(),
+        }
     }
 
     /// Counts one more handle and `sendings` more receipts. Returns the row, and whether it is new.
-    pub fn receive(
-        &mut self,
-        session: S,
-        holder: u32,
-        (export, object): (ExportId, ObjectId),
-        sendings: u32,
-    ) -> (u32, bool) {
-        if let Some(slot) = self.find(session, holder, export, object) {
-            self.rows[slot].handles += 1;
-            self.rows[slot].received = self.rows[slot].received.saturating_add(sendings);
-            if self.rows[slot].received > SURPLUS {
-                self.list(slot);
-            }
-            return (slot, false);
+    pub fn receive(&mut self, session: S, export: ExportId, sendings: u32) -> (u32, bool) {
+        let Some(slot) = self.find(session, export) else {
+            return (self.insert(session, export, sendings), true);
+        };
+        let (_, row) = self.row(slot);
+        row.handles += 1;
+        row.received = row.received.saturating_add(sendings);
+        if row.received > SURPLUS {
+            self.list(slot);
         }
-        let hash = self.hash(holder, object);
-        let row = Row { export, hash, session, received: sendings, handles: 1 };
-        let slot = self.free.pop().unwrap_or_else(|| self.rows.push(row));
-        self.rows[slot] = row;
-        if self.first(hash).is_some() {
-            self.twins.insert((hash, session, export), slot);
-        } else {
-            self.index.insert(slot, |slot| self.rows[slot].hash);
+        (slot, false)
+    }
+
+    fn insert(&mut self, session: S, export: ExportId, received: u32) -> u32 {
+        let (place, generation) = halves(export);
+        let row = Row { generation, session, received, handles: 1 };
+        self.len += 1;
+        // The host chooses the place, so the table grows only with the number of imports.
+        let room = (self.rows.len() + GROWTH).min(self.len + self.len / 4 + FIRST_ROWS);
+        while self.rows.len() <= place && self.rows.len() < room {
+            self.rows.push(Row::default());
         }
-        (slot, true)
+        if self.rows.get(place).is_some_and(|row| row.handles == 0) {
+            self.rows[place] = row;
+            return place;
+        }
+        let slot = self.strays.insert((place, row)).slot | STRAY;
+        self.stray_slots.insert((session, export), slot);
+        slot
     }
 
     pub fn session(&self, slot: u32) -> S {
-        self.rows[slot].session
+        if slot & STRAY == 0 { self.rows[slot].session } else { self.strays[slot & !STRAY].1.session }
     }
 
     pub fn add_handle(&mut self, slot: u32) {
-        self.rows[slot].handles += 1;
+        self.row(slot).1.handles += 1;
     }
 
     pub fn drop_handle(&mut self, slot: u32) {
-        self.rows[slot].handles -= 1;
-        if self.rows[slot].handles == 0 {
+        let (_, row) = self.row(slot);
+        row.handles -= 1;
+        if row.handles == 0 {
             self.list(slot);
         }
     }
 
     fn list(&mut self, slot: u32) {
-        if self.rows[slot].handles & LISTED == 0 {
-            self.rows[slot].handles |= LISTED;
+        let (_, row) = self.row(slot);
+        if row.handles & LISTED == 0 {
+            row.handles |= LISTED;
             self.young.push(slot);
             if self.young.len() > YOUNG_ROWS {
                 self.ripen();
@@ -152,11 +175,12 @@ impl<S: Copy + Eq + Hash> Imports<S> {
     pub fn next_release(&mut self) -> Option<(S, ExportId, u32, bool)> {
         loop {
             let slot = self.ripe.pop()?;
-            let row = &mut self.rows[slot];
+            let (place, row) = self.row(slot);
             row.handles &= !LISTED;
-            let Row { session, export, received, handles, .. } = *row;
+            let Row { generation, session, received, handles } = *row;
+            let export = ExportId(u64::from(generation) << 32 | u64::from(place));
             if handles == 0 {
-                self.remove(slot);
+                self.remove(slot, session, export);
                 return Some((session, export, received, true));
             } else if received > SURPLUS {
                 row.received = 1;
@@ -165,13 +189,13 @@ impl<S: Copy + Eq + Hash> Imports<S> {
         }
     }
 
-    fn remove(&mut self, slot: u32) {
-        let Row { session, hash, export, .. } = self.rows[slot];
-        if !self.index.remove(hash, slot) {
-            self.twins.remove(&(hash, session, export));
+    fn remove(&mut self, slot: u32, session: S, export: ExportId) {
+        if slot & STRAY != 0 {
+            self.strays.remove(slot & !STRAY);
+            self.stray_slots.remove(&(session, export));
         }
         self.failures.remove(&slot);
-        self.free.push(slot);
+        self.len -= 1;
     }
 }
 
@@ -179,14 +203,12 @@ impl<S: Copy + Eq + Hash> Imports<S> {
 mod tests {
     use super::*;
 
-    const DOC: ObjectId = ObjectId(99);
-
     #[test]
     fn a_dropped_import_is_revived_and_then_releases_all_that_it_received() {
         let mut imports = Imports::new(Hasher::default());
-        let (row, _) = imports.receive(1, 5, (ExportId(7), DOC), 1);
+        let (row, _) = imports.receive(1, ExportId(7), 1);
         imports.drop_handle(row);
-        assert_eq!(imports.receive(1, 5, (ExportId(7), DOC), 1), (row, false));
+        assert_eq!(imports.receive(1, ExportId(7), 1), (row, false));
         imports.ripen();
         assert_eq!(imports.next_release(), None);
         imports.drop_handle(row);
@@ -196,16 +218,26 @@ mod tests {
     }
 
     #[test]
-    fn rows_whose_hashes_collide_stay_apart() {
+    fn rows_that_want_one_place_or_a_far_one_stay_apart() {
         let mut imports = Imports::new(Hasher::default());
-        let exports = [7, 8, 9].map(ExportId);
-        let rows = exports.map(|export| imports.receive(1, 5, (export, DOC), 1).0);
-        for (row, export) in rows.into_iter().zip(exports) {
-            assert_eq!(imports.find(1, 5, export, DOC), Some(row));
-            imports.drop_handle(row);
+        let wanted = [(1, 7), (2, 7), (1, 1 << 32 | 7), (1, 1 << 30), (1, u64::MAX)];
+        let wanted = wanted.map(|(session, id)| (session, ExportId(id)));
+        let rows = wanted.map(|(session, export)| imports.receive(session, export, 1).0);
+        for (row, (session, export)) in rows.into_iter().zip(wanted) {
+            assert_eq!(imports.receive(session, export, 1), (row, false));
+            (0..2).for_each(|_| imports.drop_handle(row));
             imports.ripen();
-            assert_eq!(imports.next_release(), Some((1, export, 1, true)));
-            assert_eq!(imports.find(1, 5, export, DOC), None);
+            assert_eq!(imports.next_release(), Some((session, export, 2, true)));
+            assert_eq!(imports.find(session, export), None);
         }
+        assert!(imports.is_empty() && imports.strays.len() == 0);
+    }
+
+    #[test]
+    fn scattered_identifiers_take_room_by_their_number() {
+        let mut imports = Imports::new(Hasher::default());
+        (0..10_000).for_each(|step| _ = imports.receive(1, ExportId(step * 50), 1));
+        assert!(imports.rows.len() <= 12_500 + FIRST_ROWS);
+        assert!((0..10_000).all(|step| imports.find(1, ExportId(step * 50)).is_some()));
     }
 }

@@ -68,8 +68,6 @@ pub struct Session<S> {
     pub state: State,
 
     pub peer: PeerId,
-    /// Whom its imports are filed under: the number of the peer that opened it.
-    pub holder: u32,
     pub parties: Parties,
     /// Our names for them, once the other side is known to have those.
     pub pair: Option<Pair>,
@@ -152,7 +150,6 @@ impl<S> Session<S> {
             shared,
             state: State::Live,
             peer,
-            holder: peer.0,
             parties,
             pair: None,
             rows: 0,

@@ -482,9 +482,8 @@ impl<H: Host> Link<H> {
         object: ObjectId,
         name: Option<ObjectId>,
     ) -> H::Cap {
-        let session = &self.sessions[s];
         let sendings = u32::from(export != ExportId::ROOT);
-        let (row, is_new) = self.imports.receive(s, session.holder, (export, object), sendings);
+        let (row, is_new) = self.imports.receive(s, export, sendings);
         if is_new {
             self.add_row(s, Resource::Imports);
             // Only from its first arrival on can all its messages have been kept.
@@ -500,8 +499,7 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn import_row(&self, s: SessionSlot, import: Import) -> Option<u32> {
-        let session = &self.sessions[s];
-        self.imports.find(s, session.holder, import.export, import.object)
+        self.imports.find(s, import.export)
     }
 
     pub(crate) fn another_handle(&mut self, import: Import) -> Option<H::Cap> {

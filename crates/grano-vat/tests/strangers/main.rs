@@ -13,6 +13,7 @@ mod prices;
 mod promises;
 mod script;
 mod senders;
+mod sizes;
 mod stranger;
 
 use std::sync::atomic::AtomicBool;
