@@ -89,7 +89,7 @@ pub fn redeem(holder: &Arc<Peer>, bytes: &[u8]) -> Cap {
 
 /// What other nodes call a gate, if any has heard of it.
 pub fn gate_name(gate: &Gate) -> Option<GateName> {
-    gate.name.get().map(|(name, _)| *name)
+    gate.name.get().map(|named| named.0)
 }
 
 /// Asks the host of `cap` to take off the gates that it last gained, whoever put them on.

@@ -9,6 +9,7 @@ use grano_proto::{LinkId, SessionId};
 use grano_wire::{Error, GuardId, PublicKey};
 use parking_lot::Mutex;
 
+use crate::cap::once_arc::OnceArc;
 use crate::drain::Feeds;
 use crate::membrane::recall::Listing;
 use crate::peer::Peer;
@@ -43,9 +44,12 @@ pub struct Session {
     pub(crate) unsent: AtomicU32,
     pub(crate) opens: AtomicU32,
     /// Those of its messages that may not have started. See `recall`.
-    pub(crate) guards: Mutex<BTreeMap<GuardId, Listing>>,
+    pub(crate) guards: OnceArc<Mutex<BTreeMap<GuardId, Listing>>>,
     pub(crate) feeds: Feeds,
     pub(crate) room: Event,
     /// The bytes of its messages that wait for a save.
     pub(crate) held: AtomicUsize,
 }
+
+// A node has one for each pair of peers. With its counts it fits one of the allocator's sizes, and the next is 320.
+const _: () = assert!(size_of::<Session>() + 16 <= 256);

@@ -32,7 +32,7 @@ impl Gate {
             closing,
             rows,
             draining,
-            held,
+            held: held.map(Box::new),
             name,
             maker,
             stand_in,
@@ -77,7 +77,7 @@ impl Gate {
 
     /// What its maker calls it, if that is another node.
     pub fn held_as(&self) -> Option<GateName> {
-        self.held.as_ref().and(self.name.get()).map(|(name, _)| *name)
+        self.held.as_ref().and(self.name.get()).map(|named| named.0)
     }
 
     /// What names it after a restart, or no bytes if it lives only in memory. No node has to be asked.

@@ -132,7 +132,7 @@ impl Vat {
         drop(flows);
         let unlisted = Arc::new(Event::new());
         let session_gone = unlisted.listen();
-        to.inspect(|session| drop(session.guards.lock().insert(flow.id, Listing(guard.clone(), unlisted))));
+        to.inspect(|session| drop(session.listings().insert(flow.id, Listing(guard.clone(), unlisted))));
         let keeper = Keeper {
             vat: self.clone(),
             guard: guard.clone(),
@@ -152,14 +152,23 @@ impl Vat {
 pub(crate) type Guards = BTreeMap<GuardId, Gates>;
 
 impl Session {
+    /// Few sessions have any, so the table is made on first use.
+    fn listings(&self) -> parking_lot::MutexGuard<'_, BTreeMap<GuardId, Listing>> {
+        if self.guards.get().is_none() {
+            self.guards.set(&Arc::default());
+        }
+        self.guards.get().expect("just set").lock()
+    }
+
     /// Those of all its notices that may come back.
     pub(crate) fn guards_now(&self) -> Guards {
-        self.guards.lock().iter().map(|(&id, it)| (id, it.0.clone())).collect()
+        let all = self.guards.get().map(|it| it.lock().iter().map(|(&id, it)| (id, it.0.clone())).collect());
+        all.unwrap_or_default()
     }
 
     /// The guard of a notice that was piped, and has come back.
     pub(crate) fn guard(&self, id: GuardId) -> Option<Gates> {
-        self.guards.lock().get(&id).map(|it| it.0.clone())
+        self.guards.get()?.lock().get(&id).map(|it| it.0.clone())
     }
 }
 
@@ -310,7 +319,7 @@ impl Drop for Keeper {
         }
         drop(flows);
         let Some(session) = self.to.as_ref().and_then(|(_, session)| session.upgrade()) else { return };
-        let mut guards = session.guards.lock();
+        let mut guards = session.listings();
         match self.flow.dropped.get().is_some() {
             // Some that were piped may yet come back.
             true => guards.get_mut(&self.flow.id).into_iter().for_each(|it| it.0 = REVOKED.clone()),

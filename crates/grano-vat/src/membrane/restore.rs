@@ -149,7 +149,7 @@ impl Cap {
 }
 
 fn name_of(gate: &Arc<Gate>) -> Option<GateName> {
-    gate.name.get().map(|(name, _)| *name)
+    gate.name.get().map(|named| named.0)
 }
 
 /// In a note's guard, this stands for the role that its hints name. Only the note's own writer reads it.
