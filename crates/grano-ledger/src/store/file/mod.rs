@@ -323,6 +323,22 @@ mod tests {
     }
 
     #[test]
+    fn records_leave_memory_with_no_further_write() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = FileStore::open(folder.path(), OnDamage::Fail).unwrap();
+        let puts = (0..5000u16).map(|key| ([b"key", &key.to_be_bytes()[..]].concat(), Some(vec![1; 1000])));
+        (&store as &dyn Store).write_blocking(puts.collect()).unwrap();
+        let in_memory = || store.with_tables(|tables| Ok(tables.memory_bytes())).unwrap();
+        assert!(in_memory() > 5_000_000);
+        assert!((0..600).any(|_| {
+            thread::sleep(std::time::Duration::from_millis(100));
+            in_memory() < 1000
+        }));
+        assert_eq!(store.get(b"key\0\0").unwrap(), Some(vec![1; 1000]));
+        store.close();
+    }
+
+    #[test]
     fn removed_records_give_their_disk_back_with_no_further_write() {
         let folder = tempfile::tempdir().unwrap();
         let store: &dyn Store = &FileStore::open(folder.path(), OnDamage::Fail).unwrap();

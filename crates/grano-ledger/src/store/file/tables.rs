@@ -187,7 +187,11 @@ impl Tables {
 
     /// The size of the writes since the last seal. Large values take no memory, so they count for a quarter.
     pub(super) fn unsealed_bytes(&self) -> u64 {
-        self.tree.active_memtable().size() + self.large_bytes() / 4
+        self.memory_bytes() + self.large_bytes() / 4
+    }
+
+    pub(super) fn memory_bytes(&self) -> u64 {
+        self.tree.active_memtable().size()
     }
 
     pub(super) fn large_bytes(&self) -> u64 {

@@ -30,6 +30,8 @@ const VERIFY_EVERY: Duration = Duration::from_secs(24 * 3600);
 const VERIFY_REST: u32 = 19;
 /// A journal that has held this much in large values for this long is flushed, though it is not full.
 const LINGERING: (u64, Duration) = (4 << 20, Duration::from_secs(30));
+/// The same for records in memory, which take about twice their size there. A busy store is full sooner than this.
+const LINGERING_IN_MEMORY: (u64, Duration) = (4 << 20, Duration::from_secs(10));
 /// How often it looks whether outdated records take this much, and this share of the tables. It then merges them all.
 const RECLAIM_EVERY: Duration = Duration::from_secs(10);
 const RECLAIM_BYTES: u64 = 8 << 20;
@@ -96,6 +98,8 @@ pub(super) struct Upkeep {
     holes: Holes,
     /// Since when the journal has held much in large values. Only a flushed one gives room back.
     large_since: Option<Instant>,
+    /// Since when much has been in memory.
+    crowded_since: Option<Instant>,
 }
 
 impl Upkeep {
@@ -114,6 +118,7 @@ impl Upkeep {
             verify_from: 0,
             holes: Holes::new(),
             large_since: None,
+            crowded_since: None,
         };
         upkeep.take_spare_descriptors();
         upkeep
@@ -150,10 +155,14 @@ impl Upkeep {
         if self.writer.tables.unmerged() >= MAX_UNMERGED {
             self.merge(false)?;
         }
-        let lingers = self.writer.tables.large_bytes() >= LINGERING.0
-            && self.large_since.get_or_insert_with(Instant::now).elapsed() >= LINGERING.1;
+        let has_lingered = |bytes, since: &mut Option<Instant>, (least, time)| {
+            *since = (bytes >= least).then(|| since.unwrap_or_else(Instant::now));
+            since.is_some_and(|since| since.elapsed() >= time)
+        };
+        let lingers = has_lingered(self.writer.tables.large_bytes(), &mut self.large_since, LINGERING)
+            | has_lingered(self.writer.tables.memory_bytes(), &mut self.crowded_since, LINGERING_IN_MEMORY);
         if self.flusher.lock().flushing.is_some() || self.writer.needs_flush() || lingers {
-            self.large_since = None;
+            (self.large_since, self.crowded_since) = (None, None);
             self.flush()?;
         }
         let now = Instant::now();
