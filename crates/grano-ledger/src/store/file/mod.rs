@@ -1,6 +1,7 @@
 //! The store in a data folder: a journal of the latest writes, and an LSM tree of the rest.
 
 mod count;
+mod edition;
 mod fault;
 mod holes;
 mod journal;

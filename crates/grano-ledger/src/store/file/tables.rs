@@ -4,17 +4,18 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write},
-    ops::Range,
     os::unix::fs::{FileExt, symlink},
     path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
+    thread,
+    time::Duration,
 };
 
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, CompressionType, Config, InternalValue, SeqNo, Table, Tree,
+    AbstractTree, AnyTree, Cache, CompressionType, Config, SeqNo, Table,
     compaction::Leveled,
     config::{
         BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
@@ -22,9 +23,11 @@ use lsm_tree::{
     },
     table::filter::standard_bloom,
 };
+use parking_lot::RwLock;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{
+    edition::{Edition, NEWEST, ReadRange},
     fault::Fault,
     journal::Record,
     key_list::KeyList,
@@ -41,14 +44,13 @@ const SAMPLES: u64 = 1024;
 /// Names the manifest, which lists the tables.
 const CURRENT: &str = "current";
 pub(super) const TABLES: &str = "tables";
-/// Reads see the newest value, and the tree keeps no older one: a [`Snapshot`] holds its own.
-const NEWEST: SeqNo = SeqNo::MAX;
 /// Journals are verified after the tables, as if their ids began here.
 const FIRST_JOURNAL: u64 = 1 << 63;
 
 pub(super) struct Tables {
     path: PathBuf,
     tree: AnyTree,
+    edition: RwLock<Arc<Edition>>,
     pauses: Arc<Pauses>,
     /// The sequence number after that of the last whole write.
     next_seqno: AtomicU64,
@@ -90,6 +92,7 @@ impl Tables {
         let next_seqno = tree.get_highest_persisted_seqno().map_or(1, |seqno| seqno + 1).into();
         Ok(Self {
             path: path.to_owned(),
+            edition: RwLock::new(Edition::of(&tree, None).into()),
             tree,
             pauses,
             next_seqno,
@@ -117,37 +120,55 @@ impl Tables {
         Self::open(scratch)
     }
 
+    fn edition(&self) -> Arc<Edition> {
+        self.edition.read().clone()
+    }
+
+    /// Returns the one that it replaces.
+    fn publish(&self) -> Arc<Edition> {
+        let next = Edition::of(&self.tree, Some(&self.edition())).into();
+        std::mem::replace(&mut *self.edition.write(), next)
+    }
+
+    /// After a flush or a merge. This thread frees what that has replaced, which would hold up a reader.
+    fn let_go_of_replaced(&self) {
+        let old = self.publish();
+        while Arc::strong_count(&old) > 1 {
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     pub(super) fn next_seqno(&self) -> SeqNo {
         self.next_seqno.load(SeqCst)
     }
 
     /// Only one thread at a time may call this or [`seal`](Self::seal).
     pub(super) fn apply(&self, record: &Record, journal: u64, start: u64) {
-        let seqno = record.seqno;
+        let (seqno, edition) = (record.seqno, self.edition());
         for ((key, value), end) in record.puts.iter().zip(record.ends(start)) {
             match value {
                 Some(value) if large::is_large(value) => {
                     let place = Place::of(value, journal, end - value.len() as u64);
                     self.large_bytes.fetch_add(place.length, SeqCst);
-                    self.tree.insert(key, place.to_bytes(), seqno);
-                    self.tree.insert(place.index_key(), key, seqno)
+                    edition.put(key, Some(&place.to_bytes()), seqno);
+                    edition.put(&place.index_key(), Some(key), seqno);
                 }
-                Some(value) => self.tree.insert(key, value, seqno),
-                None => self.tree.remove(key, seqno),
-            };
+                value => edition.put(key, value.as_deref(), seqno),
+            }
         }
         self.next_seqno.store(seqno + 1, SeqCst);
     }
 
     pub(super) fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, Fault> {
-        let stored = self.tree.get(key, NEWEST)?;
+        let stored = self.edition().get(key)?;
         if stored.as_deref().and_then(Place::parse).is_none() {
             return Ok(stored.map(|value| value.to_vec()));
         }
         let reader = self.journals.reader();
         let read =
             |stored: &[u8]| Place::parse(stored).map_or_else(|| Ok(stored.to_vec()), |it| reader.read(it));
-        self.tree.get(key, NEWEST)?.as_deref().map(read).transpose()
+        let stored = self.edition().get(key)?;
+        stored.as_deref().map(read).transpose()
     }
 
     /// The first journal from this one on that has large values.
@@ -163,7 +184,7 @@ impl Tables {
     pub(super) fn survey(&self, journal: u64) -> Result<Survey, Fault> {
         let (index, mut survey) = (large::index_of(journal), Survey::default());
         self.snapshot().walk(&index, &keys::end_of(&index), |index_key, key| {
-            match self.tree.get(key, NEWEST)?.as_deref().and_then(Place::parse) {
+            match self.edition().get(key)?.as_deref().and_then(Place::parse) {
                 Some(place) if place.index_key() == index_key => survey.used.push(place),
                 _ => survey.unused.push(index_key.to_vec()),
             }
@@ -175,14 +196,8 @@ impl Tables {
     pub(super) fn snapshot(&self) -> Snapshot {
         let reader = self.journals.reader();
         // In this order, every write in the version's tables is below the sequence number.
-        let version = self.tree.get_version_history_lock().latest_version();
-        let seqno = self.next_seqno();
-        Snapshot(
-            Box::new(move |range| {
-                Box::new(Tree::create_internal_range(version.clone(), &range, seqno, None))
-            }),
-            reader,
-        )
+        let range = self.edition().range.clone();
+        Snapshot { range, seqno: self.next_seqno(), reader }
     }
 
     /// The size of the writes since the last seal. Large values take no memory, so they count for a quarter.
@@ -191,7 +206,7 @@ impl Tables {
     }
 
     pub(super) fn memory_bytes(&self) -> u64 {
-        self.tree.active_memtable().size()
+        self.edition().memory_bytes()
     }
 
     pub(super) fn large_bytes(&self) -> u64 {
@@ -201,11 +216,13 @@ impl Tables {
     /// Sets the writes so far aside for [`flush`](Self::flush).
     pub(super) fn seal(&self) {
         self.tree.rotate_memtable();
+        self.publish();
         self.large_bytes.store(0, SeqCst);
     }
 
     /// Writes what was sealed to a table, and syncs it.
     pub(super) fn flush(&self) -> Result<(), Fault> {
+        scopeguard::defer_on_success!(self.let_go_of_replaced());
         self.tree.flush(&self.tree.get_flush_lock(), NEWEST)?;
         Ok(())
     }
@@ -218,6 +235,7 @@ impl Tables {
     /// Merges some tables or all, and says whether there were any to merge.
     pub(super) fn compact(&self, is_whole: bool, pause: Pause) -> Result<bool, Fault> {
         let before = self.tree.current_version().id();
+        scopeguard::defer_on_success!(self.let_go_of_replaced());
         self.pauses.replace(Some(pause));
         scopeguard::defer!(drop(self.pauses.replace(None)));
         match is_whole {
@@ -318,17 +336,17 @@ impl Tables {
     }
 }
 
-/// A closure, because lsm-tree does not export the type of the version that it reads.
-type ReadRange =
-    dyn Fn(Range<&[u8]>) -> Box<dyn Iterator<Item = lsm_tree::Result<InternalValue>>> + Send + Sync;
-
 /// The tree as it was at one instant. It keeps only the memory and the files of that instant.
-pub(super) struct Snapshot(Box<ReadRange>, Reader);
+pub(super) struct Snapshot {
+    range: Arc<ReadRange>,
+    seqno: SeqNo,
+    reader: Reader,
+}
 
 impl Snapshot {
     pub(super) fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), Fault> {
         self.walk(from, to, |key, stored| match Place::parse(stored) {
-            Some(place) => Ok(visit(key, &self.1.read(place)?)),
+            Some(place) => Ok(visit(key, &self.reader.read(place)?)),
             None => Ok(visit(key, stored)),
         })
     }
@@ -343,7 +361,7 @@ impl Snapshot {
         to: &[u8],
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Fault>,
     ) -> Result<(), Fault> {
-        for row in (self.0)(from..to.max(from)) {
+        for row in (self.range)(from..to.max(from), self.seqno) {
             let row = row?;
             if !visit(&row.key.user_key, &row.value)? {
                 break;
@@ -409,4 +427,58 @@ fn checksum(source: impl Read) -> io::Result<u128> {
         source.consume(length);
     }
     Ok(checksum.digest128())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeMap, sync::mpsc};
+
+    use super::*;
+
+    fn write(tables: &Tables, key: u8, value: Option<u8>) {
+        let puts = vec![(vec![b'k', key], value.map(|value| vec![value]))];
+        tables.apply(&Record { seqno: tables.next_seqno(), puts }, 0, 0);
+    }
+
+    fn scan(tables: &Tables) -> BTreeMap<u8, u8> {
+        let mut all = BTreeMap::new();
+        tables.snapshot().scan(b"k", b"l", &mut |key, value| all.insert(key[1], value[0]).is_none()).unwrap();
+        all
+    }
+
+    #[test]
+    fn reads_and_writes_go_on_while_the_manifest_is_synced() {
+        let folder = tempfile::tempdir().unwrap();
+        let (tables, (done, result)) = (Tables::open(folder.path()).unwrap(), mpsc::channel());
+        thread::scope(|scope| {
+            let _as_a_flush_does = tables.tree.get_version_history_lock();
+            scope.spawn(|| {
+                write(&tables, 1, Some(2));
+                done.send((tables.get(b"k\x01").unwrap(), scan(&tables).len(), tables.unsealed_bytes() > 0))
+            });
+            assert_eq!(result.recv_timeout(Duration::from_secs(20)), Ok((Some(vec![2]), 1, true)));
+        });
+    }
+
+    #[test]
+    fn the_latest_write_is_read_through_any_seals_flushes_and_merges() {
+        let (folder, mut random) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+        let (tables, mut model) = (Tables::open(folder.path()).unwrap(), BTreeMap::new());
+        for _ in 0..3000 {
+            let (key, value) = (random.u8(..40), random.bool().then(|| random.u8(..)));
+            match random.u8(..100) {
+                ..4 => tables.seal(),
+                4 | 5 => tables.flush().unwrap(),
+                6 => _ = tables.compact(random.bool(), Box::new(|| true)).unwrap(),
+                _ => {
+                    write(&tables, key, value);
+                    model.remove(&key);
+                    model.extend(value.map(|value| (key, value)));
+                }
+            }
+            let read = |key| Some((key, tables.get(&[b'k', key]).unwrap()?[0]));
+            assert_eq!((0..40).filter_map(read).collect::<BTreeMap<_, _>>(), model);
+            assert_eq!(scan(&tables), model);
+        }
+    }
 }
