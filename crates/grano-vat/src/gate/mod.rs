@@ -6,6 +6,7 @@
 
 pub(crate) mod expiry;
 mod failure;
+mod few;
 pub(crate) mod holding;
 pub(crate) mod lending;
 pub(crate) mod limit;
