@@ -5,7 +5,7 @@ use std::hash::Hash;
 
 use grano_wire::{Error, ExportId};
 
-use crate::slab::{Hasher, Pages, Slab};
+use crate::slab::{Hasher, Pages};
 use crate::table::Table;
 
 /// In a row's `handles`: it is in a list of dropped rows.
@@ -42,7 +42,8 @@ pub struct Imports<S = u32> {
     /// By the low half of the export's identifier, which a host takes from its own dense table.
     rows: Pages<Row<S>>,
     /// Those whose place is taken, as by a broken session's import, or is too far out. With that low half.
-    strays: Slab<(u32, Row<S>), 4>,
+    strays: Pages<(u32, Row<S>)>,
+    vacant_strays: Vec<u32>,
     stray_slots: Table<(S, ExportId), u32>,
     len: u32,
     /// Why the few rows that are known to have broken did.
@@ -59,7 +60,8 @@ impl<S: Copy + Default + Eq + Hash> Imports<S> {
     pub fn new(hasher: Hasher) -> Self {
         Imports {
             rows: Pages::default(),
-            strays: Slab::default(),
+            strays: Pages::default(),
+            vacant_strays: Vec::new(),
             stray_slots: Table::new(&hasher),
             len: 0,
             failures: BTreeMap::new(),
@@ -125,7 +127,9 @@ impl<S: Copy + Default + Eq + Hash> Imports<S> {
             self.rows[place] = row;
             return place;
         }
-        let slot = self.strays.insert((place, row)).slot | STRAY;
+        let stray = self.vacant_strays.pop().unwrap_or_else(|| self.strays.push((place, row)));
+        self.strays[stray] = (place, row);
+        let slot = stray | STRAY;
         self.stray_slots.insert((session, export), slot);
         slot
     }
@@ -191,7 +195,7 @@ impl<S: Copy + Default + Eq + Hash> Imports<S> {
 
     fn remove(&mut self, slot: u32, session: S, export: ExportId) {
         if slot & STRAY != 0 {
-            self.strays.remove(slot & !STRAY);
+            self.vacant_strays.push(slot & !STRAY);
             self.stray_slots.remove(&(session, export));
         }
         self.failures.remove(&slot);
@@ -230,7 +234,7 @@ mod tests {
             assert_eq!(imports.next_release(), Some((session, export, 2, true)));
             assert_eq!(imports.find(session, export), None);
         }
-        assert!(imports.is_empty() && imports.strays.len() == 0);
+        assert!(imports.is_empty() && imports.strays.len() as usize == imports.vacant_strays.len());
     }
 
     #[test]
