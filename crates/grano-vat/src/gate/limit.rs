@@ -16,8 +16,8 @@ use crate::cap::Servant;
 use crate::vat::Vat;
 use crate::{Error, ErrorKind, Result};
 
-/// About what a limit's gate takes, with its map of rows and its place among the roles.
-const LIMIT_BYTES: usize = 1024;
+/// About what a limit's gate takes, with its place among the roles.
+const LIMIT_BYTES: usize = 640;
 
 /// A gate's limit, and whatever must be dropped with it.
 pub(crate) struct Limiting(Limit, #[expect(dead_code)] Box<dyn Send + Sync>);
