@@ -96,6 +96,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A stop counts the messages on a promise that breaks](stop-counts-broken-promises.md)
 - [Whom a move refuses](whom-a-move-refuses.md)
 - [A move waits for a lull](a-move-waits-for-a-lull.md)
+- [A move waits for no lull](moving-without-a-lull.md)
 - [A keeper delivers for a guest only under a lease, also while it stops](stays-end-with-their-lease.md)
 
 ### Overload and memory
@@ -116,6 +117,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A window that ignores random loss, and is still fair](congestion.md)
 - [Packets on quiet links](quiet-links.md)
 - [Cheaper shares, packets and references](cheaper-shares-and-packets.md)
+- [What quiet links' packets are for](packets-by-cause.md)
 - [A lease on a slow path](pulses.md)
 - [When a connection is replaced](stalls-and-new-keys.md)
 - [Datagrams from two copies of a machine](two-copies.md)

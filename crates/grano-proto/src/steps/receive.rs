@@ -116,6 +116,7 @@ impl<H: Host> Link<H> {
             self.lease.last_bulk = now;
         }
         self.lease.renew(batch.echo, self.node.config.lease);
+        self.lease.time_echo(batch.echo, now);
         self.intake.note_echo(now - batch.echo);
         self.totals.bytes_received += packet.len();
         self.check_lease(now);
@@ -403,7 +404,6 @@ impl<H: Host> Link<H> {
             Frame::Sent { session, number, unsent, awaits_facets } => {
                 self.on_sent(parties(session)?, number, unsent, awaits_facets)
             }
-            Frame::Lull { session } => self.on_lull(parties(session)?),
             Frame::ShutLane { session, object, hops, only, number, is_shut } => {
                 self.on_shut_lane(parties(session)?, (object, hops, only), number, is_shut)
             }
