@@ -1,6 +1,7 @@
 //! When the next entry leaves, while earlier ones are still on their way.
 //!
-//! An entry costs the three members about a millisecond of CPU, however little it holds, so small writes share them.
+//! An entry costs the three members about a millisecond of CPU, however little it holds, and a small write a tenth of
+//! that. So a few entries may follow each other closely, but a steady stream of small writes shares them.
 
 use std::time::Duration;
 
@@ -10,29 +11,39 @@ use crate::time::ms;
 
 /// Batches share an entry up to this size, and a full one never waits.
 pub(super) const ENTRY_BYTES: usize = 1 << 20;
+/// With this much, an entry's contents cost more than the entry does.
+pub(super) const WORTHWHILE_BYTES: usize = 64 << 10;
 /// The least time between two entries that are not full.
 const CLOSEST: Duration = ms(4);
+/// The same in the long run, for those that are not worthwhile.
+const STEADY: Duration = ms(16);
+/// How far entries may get ahead of that pace.
+const SLACK: Duration = STEADY.saturating_mul(4);
 
 pub(super) struct Spacing {
     latest: Instant,
+    /// When the latest would have left at the steady pace.
+    paced: Instant,
 }
 
 impl Spacing {
     pub(super) fn new(now: Instant) -> Self {
-        Self { latest: now }
+        Self { latest: now, paced: now }
     }
 
     pub(super) fn note_entry(&mut self, now: Instant) {
-        self.latest = now;
+        // One that left early for its size, or because all were committed, runs up no debt beyond the slack.
+        *self = Self { latest: now, paced: (self.paced + STEADY).clamp(now, now + SLACK) };
     }
 
-    /// A time until which to wait, unless so many bytes are queued.
-    pub(super) fn waits(&self) -> [(Instant, usize); 1] {
-        [(self.latest + CLOSEST, ENTRY_BYTES)]
+    /// Times until which to wait, in turn, each unless so many bytes are queued.
+    pub(super) fn waits(&self) -> [(Instant, usize); 2] {
+        let steady = (self.paced + STEADY).checked_sub(SLACK).unwrap_or(self.latest);
+        [(self.latest + CLOSEST, ENTRY_BYTES), (steady, WORTHWHILE_BYTES)]
     }
 }
 
 /// Whether a queue that has grown so has become worth a look.
 pub(super) fn is_news(before: usize, after: usize) -> bool {
-    [1, ENTRY_BYTES].into_iter().any(|bytes| before < bytes && after >= bytes)
+    [1, WORTHWHILE_BYTES, ENTRY_BYTES].into_iter().any(|bytes| before < bytes && after >= bytes)
 }

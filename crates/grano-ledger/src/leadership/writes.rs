@@ -79,7 +79,7 @@ impl Leadership {
         }
     }
 
-    async fn entry_is_due(&self, waits: Option<[(Instant, usize); 1]>) {
+    async fn entry_is_due(&self, waits: Option<[(Instant, usize); 2]>) {
         let until_queued = async |bytes| {
             while self.0.queue.lock().bytes < bytes {
                 self.0.queued.notified().await;

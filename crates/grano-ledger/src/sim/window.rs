@@ -60,6 +60,31 @@ fn a_small_write_takes_one_round_trip_beside_25_megabytes_a_second() {
     assert_eq!((beside, trace), again, "it replays exactly");
 }
 
+/// How many entries a second hold writes of `bytes` that come every `gap` steps, and their mean time.
+fn steady_writes(bytes: usize, gap: usize) -> (f64, Duration) {
+    let mut sim = with_far_keepers(0);
+    sim.settle();
+    let entries = |sim: &Sim| sim.status(HOME).unwrap().applied;
+    let (start, before, mut waiting, mut times) = (sim.now(), entries(&sim), Vec::new(), Vec::new());
+    for step in 0..600 {
+        waiting.extend((step % gap == 0).then(|| (sim.now(), write(&sim, step as u16 % 50, bytes))));
+        sim.step();
+        let done = waiting.extract_if(.., |(_, commit)| commit.now_or_never().map(Result::unwrap).is_some());
+        times.extend(done.map(|(sent, _)| sim.now() - sent));
+    }
+    let rate = (entries(&sim) - before) as f64 / (sim.now() - start).as_secs_f64();
+    assert_eq!(sim.finish(), Ok(()));
+    (rate, times.iter().sum::<Duration>() / times.len() as u32)
+}
+
+#[test]
+fn a_stream_of_small_writes_shares_entries_and_waits_little_for_that() {
+    let [(_, rare), (entries, busy), (large_entries, _)] =
+        [(400, 7), (400, 1), (70_000, 1)].map(|(bytes, gap)| steady_writes(bytes, gap));
+    assert!(entries < 75.0 && large_entries > 180.0, "{entries} and {large_entries} a second");
+    assert!(busy < rare + ms(10), "{busy:?}, against {rare:?}");
+}
+
 fn refilling(seed: u64, megabytes: u16) -> (Sim, impl Fn(&Sim) -> bool) {
     let mut sim = with_far_keepers(seed);
     let last = (0..10 * megabytes).map(|key| write(&sim, key, 100_000)).reduce(|_, last| last).unwrap();
