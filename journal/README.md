@@ -74,6 +74,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Taking the journal back from fjall](ledger-journal.md), which revises [The ledger's store](ledger-store.md)
 - [A window of writes](ledger-window.md)
 - [What a lone write wakes](ledger-wake-ups.md)
+- [Where the time of tickets goes](cost-of-tickets.md)
 - [A crash on the same boot counts as a clean stop](pledges.md)
 - [A home with no keepers begins a history at every start](starts-alone.md)
 - [A salvage is a restore](salvage-is-a-restore.md)
@@ -214,7 +215,7 @@ The code of these is in commit `832e36d`. Only parts of it are in today's, as ea
 - [Knowing that a member is up to date](current-members.md)
 - [A quieter ledger, on the worker's thread](ledger-on-the-worker.md)
 - [Why `micro save` and `micro open` are still slow](saving-and-opening.md)
-- [Where the main job's memory goes](where-the-bytes-are.md)
+- [Where the main job's memory goes](where-the-bytes-are.md), and [what grew since 0.5.0](memory-since-0.5.0.md)
 
 ## Measurements
 

@@ -1,5 +1,5 @@
-Of this entry's code, main has the heartbeats' turns. There a write stands in for a round only for 0.1 s, since a takeover is timed from the home's last call.
-The executor, the end of polling and the mint without a task are only in commit 832e36d.
+Of this entry's code, main has the heartbeats' turns, and [later](cost-of-tickets.md) the mint without a task. There a write stands in for a round only for 0.1 s, since a takeover is timed from the home's last call.
+The executor and the end of polling are only in commit 832e36d.
 
 # A quieter ledger, on the worker's thread
 

@@ -1,4 +1,4 @@
-Of this entry's code, the tables of imports and exports are only in commit 832e36d.
+The table of exports in this entry is only in commit 832e36d. That of imports [came back](memory-since-0.5.0.md).
 
 # Where the main job's memory goes
 
