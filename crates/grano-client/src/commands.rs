@@ -13,6 +13,7 @@ use crate::calls::Unsent;
 use crate::client::Client;
 use crate::closing::Closing;
 use crate::hosting::{Alive, Foreign, check_roles};
+use crate::reading::Reader;
 use crate::seam::{Body, Command, Id};
 use crate::tables::Row;
 
@@ -51,12 +52,16 @@ impl Client {
             Command::Relayed { wait } => self.wait(wait, self.relays.clone()?.any()),
             Command::Call { wait, target, method, arguments, timeout_ms, start_within_ms } => {
                 let (timeout, start_within) = (duration(timeout_ms)?, duration(start_within_ms)?);
+                let message = message(method, arguments)?;
+                if timeout.or(start_within).is_none() && self.read(wait, target, &message)? {
+                    return Ok(());
+                }
                 let deadline =
                     timeout.into_iter().chain(start_within).min().map(|it| self.clock.instant() + it);
                 self.calls.add(Unsent {
                     wait,
                     target: tables.cap(target)?,
-                    message: message(method, arguments)?,
+                    message,
                     options: Options { deadline, is_binding: start_within.is_some(), ..Options::default() },
                     end: timeout.map(|it| self.clock.now() + it),
                     scope,
@@ -136,7 +141,12 @@ impl Client {
             }
             Command::Outright { new, reference } => name(new, Ref::outright(&typed(reference)?).into_cap()),
             Command::WhileShared { reference } => drop(Ref::while_shared(&typed(reference)?)),
+            Command::Read { source } => {
+                tables.cap(source)?;
+                self.readers.lock().entry(source).or_default();
+            }
             Command::Drop { id } => {
+                let _reader = self.readers.lock().remove(&id);
                 drop(tables.take(id, |row| !matches!(row, Row::Waiting(_) | Row::Serving(..))))
             }
             Command::Close { wait } => match &mut *self.closing.lock() {
@@ -150,6 +160,20 @@ impl Client {
             }
         }
         Ok(())
+    }
+
+    /// Starts a wait for a stream's next items, if that is what `message` asks for. Returns whether it has.
+    fn read(&self, wait: Id, source: Id, message: &Payload) -> Result<bool> {
+        let mut readers = self.readers.lock();
+        let is_free = |it: &&mut Reader| it.wait.and_then(|it| self.tables.with_wait(it, |_| ())).is_none();
+        let Some(reader) = readers.get_mut(&source).filter(is_free) else { return Ok(false) };
+        let Some(("next", arguments)) = message.split_call() else { return Ok(false) };
+        let Ok((seen,)) = rmp_serde::from_slice(arguments) else { return Ok(false) };
+        self.calls.send_all();
+        let Some(items) = reader.next(&self.tables.cap(source)?, message, seen) else { return Ok(false) };
+        reader.wait = Some(wait);
+        self.calls.wait(wait, None, items);
+        Ok(true)
     }
 
     fn wait<T: Data>(&self, wait: Id, work: impl Future<Output = Result<T>> + Send + 'static) {
