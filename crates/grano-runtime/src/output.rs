@@ -1,5 +1,6 @@
 //! The rule for output. A quiet node sends at once. A busy one lets output gather for a moment, and for longer
-//! while either end of a link is behind. Hand-offs go first, and never wait.
+//! while either end of a link is behind. Hand-offs go first, and wait only for a loaded node's
+//! [stride](crate::stride).
 //!
 //! A packet rate cannot say whether a node is busy: one caller who waits for each reply makes more packets
 //! than a loaded host, and holding them saves none. So only *overlapping* output counts: output on a link
@@ -34,6 +35,9 @@ const LINK_OVERLAP_GAP: Duration = Duration::from_millis(1);
 const BUSY_LEAD: Duration = Duration::from_millis(10);
 const LONGEST_LEAD: Duration = Duration::from_millis(30);
 
+/// A heavy link rests only until it has about this many bytes. More would save nothing, and hold its lock for long.
+const FULL_FLUSH: u128 = 24 << 10;
+
 /// A link that has had no output for this many waits is unlikely to get company, and does not wait.
 const SILENT_WAITS: u32 = 4;
 
@@ -45,6 +49,9 @@ pub struct OutputRule<Link> {
     ordinary: BinaryHeap<Reverse<(Time, u64, Link)>>,
     /// Keeps links that are due at one time in the order of their offers.
     offers: u64,
+    /// See [`Stride::gap`](crate::stride::Stride::gap), and the latest time that it has been told.
+    gap: Duration,
+    now: Time,
     overlaps: Arc<Overlaps>,
 }
 
@@ -53,9 +60,9 @@ pub struct OutputRule<Link> {
 pub(crate) struct Overlaps(AtomicU64);
 
 impl Overlaps {
-    /// One that coincides with another may go uncounted.
-    fn count(&self, now: Time) {
-        let until = (Time(self.0.load(Relaxed)).max(now) + OVERLAP_GAP).min(now + LONGEST_LEAD);
+    /// One that coincides with another may go uncounted. A link that rests for a `gap` makes fewer, so each counts for more.
+    fn count(&self, now: Time, gap: Duration) {
+        let until = (Time(self.0.load(Relaxed)).max(now) + OVERLAP_GAP + gap / 2).min(now + LONGEST_LEAD);
         self.0.store(until.0, Relaxed);
     }
 
@@ -70,6 +77,11 @@ struct LinkState {
     is_unanswered: bool,
     leave_by: Option<Time>,
     last_offer: Option<Time>,
+    last_sent: Option<Time>,
+    /// How long it takes to gather [`FULL_FLUSH`], by its last flush, and when that was.
+    filling: Option<(Duration, Time)>,
+    /// A hand-off waits with its ordinary output.
+    has_hand_off: bool,
     last_overlap: Option<Time>,
 }
 
@@ -82,7 +94,7 @@ impl<Link: Ord> Default for OutputRule<Link> {
 impl<Link: Ord> OutputRule<Link> {
     pub(crate) fn sharing(overlaps: Arc<Overlaps>) -> Self {
         let (links, urgent, ordinary) = Default::default();
-        Self { links, urgent, ordinary, offers: 0, overlaps }
+        Self { links, urgent, ordinary, offers: 0, gap: Duration::ZERO, now: Time(0), overlaps }
     }
 }
 
@@ -92,6 +104,26 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         if let Some(state) = self.links.get_mut(&link) {
             state.is_unanswered = false;
         }
+    }
+
+    pub(crate) fn set_gap(&mut self, gap: Duration) {
+        self.gap = gap;
+    }
+
+    /// Notes what the flush of a link that it has just named came to.
+    pub(crate) fn flushed(&mut self, link: Link, bytes: u64) {
+        if !self.gap.is_zero()
+            && let Some(state) = self.links.get_mut(&link).filter(|_| bytes > 0)
+        {
+            let took = state.filling.map_or(self.gap, |(_, before)| self.now - before);
+            let filling = (took.as_nanos() * FULL_FLUSH / u128::from(bytes)).min(u64::MAX.into());
+            state.filling = Some((Duration::from_nanos(filling as u64), self.now));
+        }
+    }
+
+    /// Whether a hand-off has waited for the flush that [`Self::next_ordinary`] has just named.
+    pub(crate) fn take_hand_off(&mut self, link: Link) -> bool {
+        self.links.get_mut(&link).is_some_and(|state| std::mem::take(&mut state.has_hand_off))
     }
 
     /// Notes that `link` has new or more urgent output.
@@ -105,20 +137,29 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         let overlaps = state.is_unanswered && urgency > Urgency::Upkeep;
         if overlaps && state.last_overlap.is_none_or(|last| now >= last + LINK_OVERLAP_GAP) {
             state.last_overlap = Some(now);
-            self.overlaps.count(now);
+            self.overlaps.count(now, self.gap);
         }
         let last_offer = state.last_offer.replace(now);
+        let is_streaming = state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD + self.gap)
+            && self.overlaps.are_frequent(now);
+        let gap = state.filling.map_or(self.gap, |(filling, _)| filling.min(self.gap));
+        let rest = state.last_sent.filter(|_| is_streaming).map_or(Duration::ZERO, |last| last + gap - now);
+        self.now = now;
         let wait = match urgency {
-            Urgency::Urgent => return self.urgent.push_back(link),
+            Urgency::Urgent => {
+                state.has_hand_off = !rest.is_zero();
+                if rest.is_zero() {
+                    return self.urgent.push_back(link);
+                }
+                rest
+            }
             Urgency::Plenty => Duration::ZERO,
             Urgency::Normal | Urgency::Aside | Urgency::Upkeep => {
-                let is_busy = self.overlaps.are_frequent(now);
-                let is_streaming = is_busy && state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD);
                 let is_active = last_offer.is_some_and(|last| now < last + SILENT_WAITS * hold);
                 let busy_wait = (round_trip / WAITS_IN_ROUND_TRIP).clamp(BUSY_WAIT, LONGEST_PATH_WAIT);
                 [(is_streaming, busy_wait), (is_active, hold)]
                     .into_iter()
-                    .fold(Duration::ZERO, |wait, (applies, span)| if applies { wait.max(span) } else { wait })
+                    .fold(rest, |wait, (applies, span)| if applies { wait.max(span) } else { wait })
             }
         };
         if state.leave_by.is_none_or(|leave_by| now + wait < leave_by) {
@@ -139,6 +180,7 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
 
     /// The next link whose ordinary output may leave: the one that has been due longest.
     pub fn next_ordinary(&mut self, now: Time) -> Option<Link> {
+        self.now = now;
         self.pass_over_sent();
         self.deadline().filter(|&due| due <= now)?;
         self.ordinary.pop().map(|Reverse((.., link))| link).inspect(|link| self.sent(link))
@@ -154,7 +196,7 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
 
     fn sent(&mut self, link: &Link) {
         if let Some(state) = self.links.get_mut(link) {
-            (state.is_unanswered, state.leave_by) = (true, None);
+            (state.is_unanswered, state.leave_by, state.last_sent) = (true, None, Some(self.now));
         }
     }
 
@@ -269,6 +311,34 @@ mod tests {
         let urgency = |step| if step / 9 % 5 == 0 { Urgency::Urgent } else { Urgency::Normal };
         let mut packets = || (0..4500).map(|step| node.step(step % 9, urgency(step)).len()).sum::<usize>();
         assert_eq!([packets(), packets()][1], 4500 / 5);
+    }
+
+    #[test]
+    fn at_a_stride_a_streaming_link_sends_once_in_each_gap_and_a_quiet_one_at_once() {
+        let (mut node, gap) = (Model::default(), TICK / 25);
+        node.stream(9);
+        node.rule.set_gap(gap);
+        let sent: Vec<_> = (0..5000).flat_map(|step| node.step(step % 5, Urgency::Urgent)).collect();
+        assert!((23..=25).contains(&sent.iter().filter(|&&link| link == 0).count()));
+        assert!(node.rule.take_hand_off(0));
+        assert!(node.calls_leave_at_once(100..101, 5));
+        assert!(node.step(100, Urgency::Urgent).contains(&100));
+    }
+
+    #[test]
+    fn a_heavy_link_rests_only_until_it_has_a_full_flush() {
+        let (mut node, mut flushes) = (Model::default(), Vec::new());
+        node.stream(9);
+        node.rule.set_gap(TICK / 10);
+        let mut waiting = 0;
+        for step in 0..5000 {
+            waiting += 200;
+            if node.step(step % 5, Urgency::Urgent).contains(&0) {
+                node.rule.flushed(0, waiting);
+                flushes.push(std::mem::take(&mut waiting));
+            }
+        }
+        assert!(flushes[3..].iter().all(|bytes| (20_000..28_000).contains(bytes)), "{flushes:?}");
     }
 
     #[test]
