@@ -84,6 +84,8 @@ So it needed a ledger that had lapsed or been away, and it showed when the load 
 We took the last. An object has one bit, which is set when it goes to another peer behind no gate that ends with a ledger's term. So a reference from a ticket does not count, and nor does any once the tenant has left the node.
 The two instances stay listed under 6.65. `one_that_another_peer_holds_lives_on_after_a_takeover` fails without the fix.
 
+A model that reviewed the fix found two holes, by reading. An export to an OCapN peer did not set the bit, and the bit was read before the wait for a running method, which could still hand its object out. Both are closed, and neither has a test.
+
 ## Another report of the same promise
 
 Four runs of `quiet-links` and `full-node` at once on four cores, with seed 53600, had up to 15 such reports, in both 17d12099 and cbb0bd26. Their certificates last 6 s, and links lapsed for want of CPU.

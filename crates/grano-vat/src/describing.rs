@@ -29,7 +29,7 @@ impl Tables {
                 if let Some(why) = cap.holders_break() {
                     return Described::Broken(why);
                 }
-                cap.note_given(object);
+                cap.note_given();
                 let (path, note) = (cap.path_hash(), cap.note());
                 Described::Object { cap: cap.held_by(None), host: host.id, object: object.id(), path, note }
             }

@@ -73,7 +73,10 @@ impl Session {
             Some(origin) if self.can_introduce(&origin.session) && !object.is_guarded() => {
                 self.give(object, &origin)
             }
-            _ => op::descriptor(IMPORT_OBJECT, self.export(Exported::Object(object))),
+            _ => {
+                object.note_given();
+                op::descriptor(IMPORT_OBJECT, self.export(Exported::Object(object)))
+            }
         }
     }
 

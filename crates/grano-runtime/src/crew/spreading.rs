@@ -192,7 +192,9 @@ impl Spreading {
         }
         for _ in 0..LODGERS_PER_TURN {
             let Some(link) = self.lodgers.arrivals.pop_front() else { break };
-            if may_move(link)
+            // One that was queued twice has gone already.
+            if !self.is_away(link)
+                && may_move(link)
                 && let Err(error) = self.give(link, self.lodgers.emptiest(), true, datagrams, sockets)
             {
                 debug!(%error, "cannot start another worker");

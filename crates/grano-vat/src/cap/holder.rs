@@ -66,9 +66,9 @@ impl Peer {
 
     /// A local object as this peer holds it. `None` if `object` is that already.
     pub(crate) fn hold(self: &Arc<Self>, object: &Cap) -> Option<Cap> {
-        let (hosted, host) = object.hosted()?;
+        let (_, host) = object.hosted()?;
         if !Arc::ptr_eq(host, self) {
-            object.note_given(hosted);
+            object.note_given();
         } else if object.holder().is_some() && !object.is_renewed() {
             return Some(object.passed_to(None).renewed());
         }

@@ -170,10 +170,13 @@ impl Cap {
         Some((object, object.owner()?))
     }
 
-    /// This reference to `object` is going to another peer.
+    /// This reference is going to another peer.
     #[inline]
-    pub(crate) fn note_given(&self, object: &Object) {
-        if object.export_slot.load(Relaxed) & GIVEN == 0 && !self.gates().needs_lease() {
+    pub fn note_given(&self) {
+        if let Some(object) = self.object()
+            && object.export_slot.load(Relaxed) & GIVEN == 0
+            && !self.gates().needs_lease()
+        {
             object.export_slot.fetch_or(GIVEN, Relaxed);
         }
     }
@@ -272,17 +275,21 @@ impl Pause {
         self.0.owner().expect("only a hosted object is paused")
     }
 
-    /// Drops the object's state on this thread. Returns false, and does nothing, while a method is running.
-    pub fn empty(&self) -> bool {
+    /// Whether no method is running. None can start after that.
+    pub fn is_idle(&self) -> bool {
         let mut state = self.host().vat.lock_at(self.0.id());
         state.obey();
-        let is_running = self.0.has(BUSY | READ);
-        drop(state);
-        if !is_running {
+        !self.0.has(BUSY | READ)
+    }
+
+    /// Drops the object's state on this thread. Returns false, and does nothing, while a method is running.
+    pub fn empty(&self) -> bool {
+        let is_idle = self.is_idle();
+        if is_idle {
             let servant = self.0.servant.write().take();
             contain_panic(|| drop(servant));
         }
-        !is_running
+        is_idle
     }
 
     /// Drops the async `&self` methods that have a caller, at their present or next wait. For an object that no

@@ -141,11 +141,13 @@ impl Services {
             let has_left = instance.tenure.as_ptr() != Arc::as_ptr(&term.tenure);
             match instance.object.upgrade() {
                 None => self.instances.named.until_dropped(row).await,
-                Some(object) if instance.maker == Maker::Program && may_be_held(&object) => {}
                 // Whoever keeps a broken reference must not keep the state, to be dropped at any time.
                 Some(object) if instance.maker == Maker::Node || has_left => {
                     let Some(pause) = object.pause().map(Arc::new) else { continue };
-                    let try_evicting = |pause: Arc<Pause>| self.blocking(move || Ok(evict(&pause)));
+                    let try_evicting = |pause: Arc<Pause>| {
+                        let (object, is_in_hand) = (object.clone(), instance.maker == Maker::Program);
+                        self.blocking(move || Ok(evict_unless(&pause, || is_in_hand && may_be_held(&object))))
+                    };
                     // A facet's own method may be what needs the next instance, as when it deletes its object.
                     while !try_evicting(pause.clone()).await? && has_left {
                         // A long poll may be waiting for this very instance, which takes no more calls.
@@ -166,8 +168,15 @@ fn may_be_held(object: &Cap) -> bool {
 
 /// Drops an object's state, unless a method keeps hold of it. This blocks.
 pub(in crate::durable) fn evict(object: &Pause) -> bool {
+    evict_unless(object, || false)
+}
+
+/// The same, but an object that `is_spared` is left as it is.
+fn evict_unless(object: &Pause, is_spared: impl Fn() -> bool) -> bool {
     (0..EVICTION_TRIES).any(|_| {
-        object.empty() || {
+        // First, since its last method may hand it out.
+        let is_idle = object.is_idle();
+        is_spared() || is_idle && object.empty() || {
             std::thread::sleep(Duration::from_millis(1));
             false
         }
