@@ -87,3 +87,14 @@ pub fn wait<T>(mutex: &Mutex<T>, kind: Guarded) -> MutexGuard<'_, T> {
     WAITED.with(|waited| waited[kind as usize].update(|it| it + began.elapsed()));
     guard
 }
+
+/// A trial's setting, from the environment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}
+pub use knob;

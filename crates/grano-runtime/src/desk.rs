@@ -148,7 +148,7 @@ impl Gauge {
         {
             self.has_core = cpu_time - before >= worked.mul_f32(ENOUGH_CPU);
             // One more worker would only lengthen those.
-            worked = worked.saturating_sub(spin::waited() - waited);
+            worked = worked.saturating_sub((spin::waited() - waited) * grano_vat::spin::knob!("SUB", 1) as u32);
         }
         let load = worked.div_duration_f32(span) * if self.has_core { 1. } else { ENOUGH_CPU };
         let kept = 0.5_f32.powf(span.div_duration_f32(HALF_LIFE));

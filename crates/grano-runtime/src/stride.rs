@@ -45,7 +45,7 @@ impl Stride {
 
     /// How often a busy worker wakes.
     pub(crate) fn tick(self) -> Duration {
-        self.between(BUSY_TICK, LONGEST_TICK)
+        self.between(BUSY_TICK, Duration::from_micros(grano_vat::spin::knob!("TICK", 2400)))
     }
 
     /// How long a link that has sent waits before it sends again, even a hand-off.

@@ -249,7 +249,7 @@ impl Intake {
 
     /// What the host takes from the link in this time, and the short wait that keeps it busy.
     fn work(&self, pace: u64, path: Duration) -> u32 {
-        (pace as f32 * (path + SHORT_WAIT).div_duration_f32(TICK)) as u32
+        (pace as f32 * (path + Duration::from_micros(crate::knob!("WAIT", 5000))).div_duration_f32(TICK)) as u32
     }
 
     fn least_floor(&self) -> u32 {
@@ -323,7 +323,7 @@ impl Intake {
         let most = self.waiting / 2;
         for part in self.parts.values_mut().filter(|part| !part.is_slow()) {
             part.hog_ticks = if part.waiting > most { part.hog_ticks.saturating_add(1) } else { 0 };
-            if part.hog_ticks >= HOG_TICKS || is_clogged && part.gone < part.before.div_ceil(2) {
+            if part.hog_ticks >= crate::knob!("HOG", 3) as u8 || is_clogged && part.gone < part.before.div_ceil(2) {
                 (part.given, part.first_backlog) = (Some(0), part.waiting);
                 self.waiting -= part.waiting;
             }

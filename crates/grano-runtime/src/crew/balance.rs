@@ -79,7 +79,7 @@ impl Balance {
         if self.settling > 0 {
             return Vec::new();
         }
-        let full = FULL + FULLER_AT_STRIDE * self.stride;
+        let full = FULL + grano_vat::spin::knob!("FULLER", 8) as f32 / 100. * self.stride;
         let mut moves = relieve(&mut workers, full);
         if !moves.is_empty() && std::mem::take(&mut self.trial) > 0 {
             self.pause = self.last_pause.map_or(FIRST_PAUSE, |last| LONGEST_PAUSE.min(PAUSE_GROWTH * last));
