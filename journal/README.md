@@ -146,6 +146,8 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Keeping computing methods to `threads`](computing-methods.md)
 - [One rule for output](output-rule.md)
 - [One tick for a busy node](busy-tick.md)
+- [A loaded node takes longer steps](stride.md)
+- [A hot object, and a heavy link](hot-objects.md)
 - [Spinning in a quick conversation](spinning.md)
 - [What the protocol's tables and frames cost](rows-and-records.md)
 - [What a send, a turn and a reply cost in the vat](replies-and-sends.md)

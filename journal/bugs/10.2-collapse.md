@@ -63,4 +63,4 @@ The test is `a_heartbeat_passes_thousands_of_searches`, which runs both ways. No
 
 In the first, members took long enough over writes to be warned about 72 times. With the first fix, four nodes of one core got 160,000 messages a second for 12 s, and fell 1.9 s behind. Two seconds after that their share p99 excess was under 2 ms again.
 
-**It stays open.** The broken references of `storm` with its faults were not traced, nor the audit's lost ledgers. Nothing bounds a node's backlog yet, and a hand-back still waits for a pause in the load.
+**It stays open.** The broken references of `storm` with its faults were not traced, nor the audit's lost ledgers.
