@@ -90,6 +90,16 @@ Neither has the later changes to the hand-back, and both fail.
 
 At 41 s of the second, the keeper stood still for 280 ms and had all its links back at its first worker, with 4,400 tasks.
 
+## In turn, at a smaller size
+
+85ac9feb and cbb0bd26 ran in turn on ten cores, beside builds: five nodes, a million objects, 30% of the rates and a surge of 10 s, with seeds 53223 to 53225. No run had an error. The later build has other work too, on the cost of calls and packets.
+
+| In the surge | Before | After |
+|---|---|---|
+| Worst second's share p99 excess, ms | 59; 42; 32 | 17; 36; 12 |
+| Workers' cores | 6.3; 5.6; 5.0 | 4.3; 4.4; 3.8 |
+| Ready with no core | 6.7; 3.0; 0.9 | 0.1; 0.2; 0 |
+
 ## What it costs
 
 - A loaded node's median share takes about 15 ms more than its travel.
