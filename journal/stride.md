@@ -105,6 +105,8 @@ At 41 s of the second, the keeper stood still for 280 ms and had all its links b
 - A loaded node's median share takes about 15 ms more than its travel.
 - A calm `federation` (seed 53205, e6fb0ce4) had a p99 excess of 4.2 ms on 9.2 cores, against 3.8 ms on 10.2 without a stride or the later recruiting. Its nodes hardly took one.
 - Calm `bad-minute` and `revocable` have nodes of about one core, which take part of one. The first had a p99 of 7 to 11 ms in its calm seconds, against 4 to 18 before. The second had 36 ms on 15.8 cores (ec4db024, seed 53209), and was not run without.
+- **An overloaded node's shares are slower.** In the second surge of `hot-server`, on ten nodes of one core each (seed 53226), the hot node started 288,000 to 326,000 messages a second with 85ac9feb, against 171,000 to 274,000 with cbb0bd26. But the share p99 after the first second was 33 to 90 ms, against 23 to 34.
+  Both were back to normal in the second after the surge, or the next. With all thirteen nodes on those ten cores, the later build had 0.6 to 1.4 s, and the earlier was not run.
 - Callers who keep a fixed number of calls in flight, on three links or more, get fewer done once their host is at a stride. With it off and on, `cores --size 4` made 1,340 and 1,257 thousand calls a second, `tenant --size 4` 1,250 and 1,344, and `cores --size 1` 581 and 468.
   A case with one link, which it cannot touch, made 481 and 379. So a loss of a fifth is neither shown nor ruled out.
 
