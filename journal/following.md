@@ -67,13 +67,13 @@ These are staged on the test network, with real ledgers and a paused clock. `gra
 - **An offer would lose its gates.** It holds an import, and describes that with the membrane's gates added. Once the import led to a promise, the code for a broken import would have sent the promise bare. Such an offer now breaks.
 - **A promise may be put off only once.** One that settled on a leaving import twice would have been a violation, and ended the link. The exporter now goes on waiting in place.
 - **Two references to one object share their order,** which two promises do not. Their successors share one queue.
-- **A pass could drop a gate.** Only grants, an object's own gates and roles fit one. Anything else keeps the reference from following, and a new field of `GateSpec` does not compile until it has been judged.
+- **Each expiry is an export of its own.** One object's passes had to fit 16 KiB, or they all broke, which 160 expiring references reached once those could follow. They now have 512 KiB, and only the excess breaks.
+- **A pass could drop a gate.** Only grants, an object's own gates, roles and expiries fit one. An expiry goes as a date, so it moves by the difference between the two nodes' clocks, as a ticket's does. Anything else keeps the reference from following, and a new field of `GateSpec` does not compile until it has been judged.
 - **`keep_open` took a planned stop for a takeover,** since the old node fell silent. Only real processes showed that. A saved reference would have been opened afresh, and could have overtaken its own messages.
 
 ## What stands in the way
 
 - **The pause is longer than it was,** 1.0 to 1.7 s at a round trip of 60 ms. Moved names the old address, so the holder asks the old home, is turned away, and searches in steps of 250 ms. It then gets a binder, shows its pass and sends. Naming the successor in Moved is the next thing to try.
 - **A reference that came through another node's share breaks.** The giver's note is sealed over the object's old identity, so a document that was put back after a move would stay tied to its editor's access.
-- **An expiry does not follow,** since it is a time on the old node's clock.
 - **Each move adds about 400 bytes to a reference** (by the sizes of its parts), because other threads may be borrowing the steps in between. A shortcut keeps sends from walking them, and the old import is released at once.
 - **A tenant that stays behind for a second still refuses one-way messages,** also on references that follow. The hold must finish all that came before it, and only that keeps it finite. Finishing just what is under a barrier would need the host to remember each one.

@@ -10,7 +10,6 @@ mod cases {
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
     pub mod empty_objects_fill_memory;
-    pub mod expiry_does_not_follow;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
@@ -18,6 +17,7 @@ mod cases {
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
     pub mod running_methods_fill_budget;
+    pub mod share_does_not_follow;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod two_instances_at_once;
@@ -32,7 +32,7 @@ fn main() -> Fallible<()> {
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),
-        "expiry_does_not_follow" => finish(virtual_time()?, expiry_does_not_follow::run()),
+        "share_does_not_follow" => finish(virtual_time()?, share_does_not_follow::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),

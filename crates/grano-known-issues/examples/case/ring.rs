@@ -20,11 +20,12 @@ impl Tally {
 pub struct Ring {
     pub nodes: Vec<Node>,
     pub tally: Ref<Tally>,
-    _rest: (Network, Peer),
+    pub alice: Peer,
+    _network: Network,
 }
 
 impl Ring {
-    pub async fn start(follows: bool) -> Result<Self> {
+    pub async fn start() -> Result<Self> {
         let (network, mut nodes) = (Network::seeded(1), Vec::new());
         let keys = [(); 3].map(|()| network.key());
         let contact =
@@ -32,13 +33,12 @@ impl Ring {
         for (index, key) in keys.iter().enumerate() {
             let others = [contact(index + 1), contact(index + 2)];
             let builder = Node::builder().key(key.clone()).data_dir(index.to_string()).saved::<Tally>();
-            let builder = if follows { builder.follows::<Tally>() } else { builder };
             nodes.push(network.node(builder.keepers(others.clone()).keeps_for(others)).await?);
         }
         let (carol, alice) = (nodes[0].peer("carol").await?, network.peer().await);
         carol.create("tally", Tally::default()).await?;
         let tally = alice.open::<Tally>(carol.mint::<Tally>("tally").outright().await?.ticket()).await?;
         pause(5_000).await;
-        Ok(Self { nodes, tally, _rest: (network, alice) })
+        Ok(Self { nodes, tally, alice, _network: network })
     }
 }

@@ -14,6 +14,8 @@ use crate::session::answers::Progress;
 
 /// A frame takes passes until it has this many bytes of them, and then those of the same object.
 const MOVED_BYTES: usize = 16 << 10;
+/// One object's are shown in one call. Each expiry makes an export of its own, so there can be many. The rest break.
+const LANE_BYTES: usize = 512 << 10;
 
 /// One holder of a peer's exports that follow.
 pub struct Follower<T> {
@@ -84,10 +86,12 @@ impl<H: Host> Link<H> {
         let (mut run, mut lanes) =
             (Vec::new(), passes.chunk_by(|one, next| one.object == next.object).peekable());
         while let Some(lane) = lanes.next() {
-            let before = run.len();
-            lane.iter().for_each(|pass| put(pass, &mut run));
-            // The holder of that many references to one object has them break.
-            run.truncate(if run.len() - before > MOVED_BYTES { before } else { run.len() });
+            let end = run.len() + LANE_BYTES;
+            for pass in lane {
+                if run.len() < end {
+                    put(pass, &mut run);
+                }
+            }
             if run.len() >= MOVED_BYTES || lanes.peek().is_none() {
                 let (address, passes) = (address.into(), run[..].into());
                 let moved = |session| Frame::Moved { session, address, passes };

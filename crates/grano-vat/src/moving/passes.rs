@@ -40,27 +40,24 @@ impl Gate {
     fn is_in_a_ledger(&self) -> bool {
         // Each field is listed, since a new one may be something that a pass must not drop.
         let GateSpec { tenure, expires, tag, host: _, parents, is_membrane } = self.spec();
-        let is_plain = parents.is_empty() && !is_membrane;
-        tenure.is_some()
-            && expires.is_none()
-            && self.limit().is_none()
-            && !self.is_held()
-            && (*tag != 0 || is_plain)
+        // A grant's record has its expiry.
+        let is_plain = parents.is_empty() && !is_membrane && expires.is_none();
+        tenure.is_some() && self.limit().is_none() && !self.is_held() && (*tag != 0 || is_plain)
     }
 }
 
 impl Gates {
     fn fit_a_pass(&self) -> bool {
-        let fits = |gate: &Arc<Gate>| gate.is_in_a_ledger() || gate.role().is_some();
+        let fits = |gate: &Arc<Gate>| gate.is_in_a_ledger() || gate.limit().is_some();
         // A grant's record names its ancestors.
         self.iter().all(fits) || self.innermost().into_iter().all(fits)
     }
 
-    /// The set without the roles that are no grant's ancestors, and those.
-    pub fn without_roles(&self) -> Result<(Gates, Vec<Limit>)> {
-        let (roles, mut others): (Vec<_>, Vec<_>) =
-            self.innermost().into_iter().partition(|it| it.role().is_some());
-        if roles.is_empty() {
+    /// The set without the roles and expiries that are no grant's ancestors, and those.
+    pub fn without_limits(&self) -> Result<(Gates, Vec<Limit>)> {
+        let (limits, mut others): (Vec<_>, Vec<_>) =
+            self.innermost().into_iter().partition(|it| it.limit().is_some());
+        if limits.is_empty() {
             return Ok((self.clone(), Vec::new()));
         }
         others.reverse();
@@ -72,7 +69,7 @@ impl Gates {
         };
         Ok((
             others.into_iter().try_fold(Gates::default(), add)?,
-            roles.iter().flat_map(|it| it.limit()).copied().collect(),
+            limits.iter().flat_map(|it| it.limit()).copied().collect(),
         ))
     }
 }

@@ -379,21 +379,76 @@ async fn what_came_through_a_share_ends_with_it_and_is_restored_when_it_is_put_b
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_role_follows_with_its_reference_and_an_expiry_does_not() -> Result<()> {
+async fn a_role_and_an_expiry_follow_with_their_reference() -> Result<()> {
     for change in CHANGES {
         let mut it = Ring::start().await?;
         let grant = it.grant::<Diary>("diary").await?;
         let diary = it.alice.open::<Diary>(grant.ticket()).await?;
         let readers = give(&it.alice, &Ref::narrow(&diary, Diary::READER), &it.bob).await?;
-        let brief = give(&it.alice, &Ref::expires_in(&diary, 1000 * SECOND), &it.bob).await?;
-        tokio::try_join!(readers.lines(), brief.lines())?;
+        let brief = give(&it.alice, &Ref::expires_in(&diary, 60 * SECOND), &it.bob).await?;
+        let minting =
+            it.node(0).peer("carol").await?.mint::<Diary>("diary").outright().expires_in(60 * SECOND);
+        let (ticketed, end) =
+            (it.bob.open::<Diary>(minting.await?.ticket()).await?, Instant::now() + 60 * SECOND);
+        let own = Ref::expires_in(&diary, 60 * SECOND);
+        tokio::try_join!(readers.lines(), brief.lines(), own.lines())?;
         it.there_and_back(change).await?;
         assert!(readers.write("bob", 0).await.unwrap_err().did_not_run());
         assert_eq!(readers.lines().await?, []);
-        assert!(brief.lines().await.unwrap_err().is_broken());
+        tokio::time::sleep_until(end - 2 * SECOND).await;
+        tokio::try_join!(brief.lines(), ticketed.lines(), own.lines())?;
+        tokio::time::sleep_until(end + SECOND).await;
+        for expired in [&brief, &ticketed, &own] {
+            assert_eq!(expired.write("bob", 0).await.unwrap_err().kind(), ErrorKind::Revoked, "{change:?}");
+        }
         it.node(0).peer("carol").await?.revoke(grant.id()).await?;
         assert_eq!(readers.lines().await.unwrap_err().kind(), ErrorKind::Revoked);
     }
+    Ok(())
+}
+
+#[derive(Default, Data)]
+struct Plain {}
+
+#[grano::object]
+impl Plain {
+    pub fn ping(&self, _text: &str) {}
+}
+
+#[derive(Default, Data)]
+struct Forgetful {
+    _count: grano::Unsaved<u32>,
+}
+
+#[grano::object]
+impl Forgetful {
+    pub fn ping(&self) {}
+}
+
+#[derive(Default, Data)]
+struct Receptive {}
+
+#[grano::object]
+impl Receptive {
+    pub fn subscribe(&self, _listeners: Vec<Option<Ref<Plain>>>) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_type_follows_by_default_only_if_it_can_have_no_listener() -> Result<()> {
+    async fn follows<T: grano::Savable + Default>(
+        choose: fn(grano::NodeBuilder) -> grano::NodeBuilder,
+    ) -> Result<bool> {
+        let it = crate::rehoming::Estate::with(2, |_, builder| choose(builder.saved::<T>())).await?;
+        let carol = it.nodes[0].peer("carol").await?;
+        let held = give(&carol, &carol.create("it", T::default()).await?, &it.alice).await?;
+        it.send(&carol, 1).await?;
+        Ok(tokio::time::timeout(30 * SECOND, Ref::broken(&held)).await.is_err())
+    }
+    assert!(follows::<Plain>(|it| it).await?);
+    assert!(!follows::<Plain>(|it| it.breaks_at_moves::<Plain>()).await?);
+    assert!(!follows::<Forgetful>(|it| it).await?);
+    assert!(!follows::<Receptive>(|it| it).await?);
+    assert!(follows::<Receptive>(|it| it.follows::<Receptive>()).await?);
     Ok(())
 }
 

@@ -12,15 +12,15 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 use grano_ledger::Batch;
 use grano_vat::rules::Rule;
+use grano_vat::wire::ObjectId;
 use grano_vat::wire::crypto::Cipher;
-use grano_vat::wire::{Limit, ObjectId};
 use grano_vat::{Cap, Crossed, Drain, Error, Gates, Holders, Parked, Payload, PublicKey, Result, Way, turn};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::timeout;
 
 use crate::Peer;
-use crate::durable::grants::{OneMethod, SavedAccess, ended_as_revoked};
+use crate::durable::grants::{OneMethod, SavedAccess, SavedLimits, ended_as_revoked};
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::objects::serving;
@@ -81,8 +81,8 @@ struct Contents {
     first_giver: Option<ObjectId>,
 }
 
-/// A set of gates: its grants, and its roles.
-type Access = (SavedAccess, Vec<Limit>);
+/// A set of gates: its grants, and its roles and expiry.
+type Access = (SavedAccess, SavedLimits);
 
 fn cipher(host: &grano_vat::Peer, cut: &[u8; 16]) -> Cipher {
     let key = blake3::keyed_hash(&host.derive_secret("grano/8/pass"), cut);
@@ -163,8 +163,9 @@ impl Tenant {
         let holders = host.make_passes(parked, |holder, reference| {
             let name = |gates: &Gates| {
                 let access = || {
-                    let (grants, roles) = gates.without_roles()?;
-                    Ok((self.access_as_vouched(term, &grants)?, roles))
+                    let (grants, limits) = gates.without_limits()?;
+                    let limits = SavedLimits::of(&Gates::default().limited(&limits, &term.core)?, &term.core);
+                    Ok((self.access_as_vouched(term, &grants)?, limits))
                 };
                 let access: &Result<Access> = named.entry(gates.clone()).or_insert_with(access);
                 let access = access.clone()?;
@@ -259,8 +260,9 @@ impl Tenant {
     }
 
     async fn reference_for(self: &Arc<Self>, term: &Arc<LeaderTerm>, contents: Contents) -> Result<Cap> {
-        let gates_of = async |(grants, roles): Access| {
-            self.gates_as_saved(term, &grants).await.map_err(ended_as_revoked)?.limited(&roles, &term.core)
+        let gates_of = async |(grants, limits): Access| {
+            let gates = self.gates_as_saved(term, &grants).await;
+            gates.and_then(|gates| limits.put_on(gates, &term.core)).map_err(ended_as_revoked)
         };
         let (gates, mut crossed) = (gates_of(contents.gates).await?, Vec::new());
         for (before, peer, by, through) in contents.crossed {
