@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender};
+use grano_transport::Address;
 use grano_vat::{Env, MAX_WORKERS, Runnable, Time};
 use mio::Registry;
 use rustix::time::{ClockId, clock_gettime};
@@ -15,10 +16,12 @@ use crate::desk::{Desk, Letter};
 use crate::output::Overlaps;
 use crate::pool::WorkerPool;
 use crate::stats::Counters;
+use crate::stride::Efforts;
 use crate::timers::Timers;
 use crate::tokio_context;
 use crate::trace::Tracer;
 use crate::wakeup::Wakeup;
+use crate::websocket::Writer;
 
 /// One worker's.
 pub(crate) struct SystemEnv {
@@ -29,13 +32,14 @@ pub(crate) struct SystemEnv {
     pub(crate) desk: Desk,
     pub(crate) counters: Arc<Counters>,
     pub(crate) overlaps: Arc<Overlaps>,
+    pub(crate) efforts: Arc<Efforts>,
     pub(crate) tracer: Tracer,
 }
 
 impl SystemEnv {
     pub(crate) fn new(registry: &Registry, pool: WorkerPool) -> io::Result<Self> {
         let (wakeup, counters) = (Arc::new(Wakeup::new(registry)?), pool.counters.clone());
-        let (census, desk, overlaps, tracer) = Default::default();
+        let (census, desk, overlaps, efforts, tracer) = Default::default();
         Ok(Self {
             timers: Arc::new(Timers::new(wakeup.clone())),
             wakeup,
@@ -44,6 +48,7 @@ impl SystemEnv {
             desk,
             counters,
             overlaps,
+            efforts,
             tracer,
         })
     }
@@ -60,7 +65,13 @@ impl SystemEnv {
         if self.tracer.is_on() {
             sibling.tracer.take();
         }
-        Ok(Self { overlaps: self.overlaps.clone(), ..sibling })
+        Ok(Self { overlaps: self.overlaps.clone(), efforts: self.efforts.clone(), ..sibling })
+    }
+}
+
+impl Writer for SystemEnv {
+    fn write(&self, address: Address, bytes: &[u8], size: usize) {
+        self.leave(Letter::Output(address, bytes.to_vec(), size));
     }
 }
 
