@@ -27,3 +27,5 @@ Hand-backs in the audit's storm still take up to 40 s on three busy cores, half 
 **It is not wholly fixed.** Beside another audit on three cores, the short audit's node still did not become ready in two runs of three.
 In one trace a gated session's Flush went unanswered for 35 s while the senders stayed shut. We guessed that it waited for them, and opened them after 4 s. But the next such Flush stayed unanswered once they were open, so that is undone. It has not been traced.
 In another trace, each round simply took seconds.
+
+**Since then** [the lulls have gone](../moving-without-a-lull.md), and a dead holder costs 4 s. What is left is the wait for gates, with that Flush. The audit has not been run on three cores again.
