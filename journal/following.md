@@ -2,7 +2,7 @@
 
 **The problem.** Each restart broke every live reference twice: once as its tenant left, and once as it came back. At a round trip of 60 ms, a caller who sent 200 messages a second had over a hundred calls fail and more one-way messages refused, even with `keep_open`. Whoever had his reference by a hand-off had no ticket, and lost the object for good.
 
-**The design.** A saved type follows if it cannot have listeners, which its shape and its methods' parameters tell. Others opt in. Its holders keep each message until it has started. After the cut has committed, the host sends Moved with a sealed pass for each export. The holder shows that at the next home, and sends what she kept. [The protocol](../docs/protocol.md#following-a-move) has the rules.
+**The design.** A saved type follows if it cannot have listeners, which its shape and its methods' types tell. Others opt in. At first only parameters counted. But a holder who subscribes through a *returned* reference each time that `keep_open` reopens would have gone deaf. Its holders keep each message until it has started. After the cut has committed, the host sends Moved with a sealed pass for each export. The holder shows that at the next home, and sends what she kept. [The protocol](../docs/protocol.md#following-a-move) has the rules.
 
 ## What it gives
 

@@ -15,7 +15,7 @@ On 500 machines a restarted home still lacked its tenants after 22 s.
 | A holder's first answer, and her hand-offs | 4 s | Nobody |
 | A shut holder's messages | Until none has come for 4 s | The tenants' senders |
 | Her hand-offs, once she is shut | Until the last is 4 s old | The same |
-| Those who send through a neighbour's facet to its objects | 4 s | The same, and those |
+| Those who send through a neighbour's facet to its objects | What is left of those 4 s, or 1 s | The same, and those |
 | Newcomers with messages on promises | 1 s of the hold, or 3 s if one says that she has more | The same |
 
 After the last of those the hold starts no more one-way messages from other nodes, so it ends however many come. That replaces the rule which had other nodes refuse all their sends on promises.

@@ -68,7 +68,7 @@ impl Interface {
         let marker = quote!(::core::marker::PhantomData<fn() -> ::std::boxed::Box<#ty>>);
         let (calls, sends) = (methods().map(call), methods().map(send));
         let (name, descriptions) = (name.to_string(), methods().map(description));
-        let takes_references = methods().map(takes_references);
+        let passes_references = methods().map(passes_references);
         quote! {
             #[repr(transparent)]
             pub struct #client #params (::grano::glue::Target, #marker) #bounds;
@@ -115,10 +115,10 @@ impl Interface {
                     #poster(to, ::core::marker::PhantomData)
                 }
 
-                fn takes_references() -> bool {
+                fn passes_references() -> bool {
                     #[allow(unused_imports)]
                     use ::grano::glue::data::shape::NotData as _;
-                    #(#takes_references)*
+                    #(#passes_references)*
                     false
                 }
 
@@ -181,9 +181,10 @@ fn argument(Param { ident, ty, is_serde, .. }: &Param) -> (TokenStream, TokenStr
     (quote!(#ident: impl ::grano::Arg<#sent_as>), quote!(.arg::<#sent_as>(&#ident)))
 }
 
-/// A statement that returns true if one of its arguments can hold a reference.
-fn takes_references(Method { cfg, params, .. }: &Method) -> TokenStream {
+/// A statement that returns true if one of its arguments or its result can hold a reference.
+fn passes_references(Method { cfg, params, output, .. }: &Method) -> TokenStream {
     let types = params.iter().filter(|param| !param.is_serde).map(|param| types::owned(&param.ty));
+    let types = types.chain([output.value.clone()]);
     quote! {
         #(#cfg)*
         {

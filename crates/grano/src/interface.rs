@@ -38,9 +38,9 @@ pub trait Interface {
     #[doc(hidden)]
     fn poster(to: Addressee) -> Self::Poster;
 
-    /// Whether any method takes a reference or a stream.
+    /// Whether any method takes or returns a reference or a stream.
     #[doc(hidden)]
-    fn takes_references() -> bool {
+    fn passes_references() -> bool {
         true
     }
 

@@ -71,7 +71,9 @@ impl Drain {
     /// Whether it waits for those who send through gates that it has lent, or for a while through its neighbours' facets.
     pub(super) fn awaits_feeds(&self, state: &mut Whole<'_>) -> bool {
         let (now, scope) = (state.host.awake, self.scope(state));
-        let is_early = scope.shut_since.is_some_and(|since| now - since < self.longest_wait);
+        // They share one wait with all that is unaimed, but have time to answer.
+        let is_early = scope.shut_since.is_some_and(|since| now - since < PATIENCE.min(self.longest_wait))
+            || self.unaimed.as_ref().is_some_and(|it| now < it.until);
         !self.holders.is_empty()
             || scope.lanes.are_awaited()
             || is_early && scope.feeds.iter().any(ShutFeeds::are_awaited)

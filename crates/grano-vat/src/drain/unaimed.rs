@@ -11,7 +11,7 @@ use crate::owed::{Account, Count, Feed};
 use crate::workers::Whole;
 
 pub(super) struct Unaimed {
-    until: Duration,
+    pub until: Duration,
     /// They are of earlier rounds than this.
     round: u32,
     /// The feeds that have had messages waiting at a facet ever since.

@@ -49,7 +49,7 @@ fn a_sender_that_withholds_or_falsifies_its_count_is_left_by_a_move_and_has_its_
 }
 
 #[test]
-fn a_sender_that_makes_up_certificates_or_awaits_facets_delays_a_move_only_by_seconds() {
+fn a_sender_that_makes_up_certificates_or_awaits_facets_delays_a_move_by_four_seconds() {
     for awaits_facets in [true, false] {
         let node = default_node();
         let (mut mallory, _) = meet(&node, 0);
@@ -69,10 +69,28 @@ fn a_sender_that_makes_up_certificates_or_awaits_facets_delays_a_move_only_by_se
             node.wait(TICK);
         }
         assert_eq!((drain.poll(), drain.awaited_nodes().len()), (Progress::Done, 0));
-        // It can say so when it is asked, and again when it is shut.
-        let least = if awaits_facets { 2 * WAIT } else { WAIT };
-        assert!((least - 2 * TICK..least + 15 * TICK).contains(&(node.vat.now() - began)), "{awaits_facets}");
+        assert!((WAIT - TICK..WAIT + 15 * TICK).contains(&(node.vat.now() - began)), "{awaits_facets}");
     }
+}
+
+#[test]
+fn a_sender_that_awaits_facets_gets_the_whole_grace_of_a_stop_and_is_named() {
+    let node = default_node();
+    let (mut mallory, _) = meet(&node, 0);
+    let (began, grace) = (node.vat.now(), node.vat.config().grace);
+    let mut drain = node.vat.begin_stop();
+    while drain.poll() == Progress::Working {
+        mallory.listen(&node);
+        if let Some(&(number, is_shut)) = mallory.heard.shuts.last() {
+            let unsent = is_shut.then_some(1);
+            mallory.write(&Frame::Sent { session: FIRST, number, unsent, awaits_facets: true }, true);
+        }
+        assert!(mallory.send(&node));
+        node.wait(TICK);
+    }
+    assert_eq!((drain.poll(), drain.awaited_nodes().len()), (Progress::Done, 1));
+    // Its hold then takes all its time.
+    assert!((grace..grace + WAIT + 25 * TICK).contains(&(node.vat.now() - began)));
 }
 
 #[test]

@@ -433,6 +433,17 @@ impl Receptive {
     pub fn subscribe(&self, _listeners: Vec<Option<Ref<Plain>>>) {}
 }
 
+/// A holder may get its stream again only when her reference has been opened again.
+#[derive(Default, Data)]
+struct Giving {}
+
+#[grano::object]
+impl Giving {
+    pub fn room(&self) -> Result<Ref<Reviewer>> {
+        Ok(Ref::new(Reviewer))
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_saved_type_follows_by_default_only_if_it_can_have_no_listener() -> Result<()> {
     async fn follows<T: grano::Savable + Default>(
@@ -446,6 +457,7 @@ async fn a_saved_type_follows_by_default_only_if_it_can_have_no_listener() -> Re
     }
     assert!(follows::<Plain>(|it| it).await?);
     assert!(!follows::<Plain>(|it| it.breaks_at_moves::<Plain>()).await?);
+    assert!(!follows::<Giving>(|it| it).await?);
     assert!(!follows::<Forgetful>(|it| it).await?);
     assert!(!follows::<Receptive>(|it| it).await?);
     assert!(follows::<Receptive>(|it| it.follows::<Receptive>()).await?);

@@ -100,9 +100,9 @@ async fn a_message_that_is_held_up_starts_if_it_comes_in_time_and_is_counted_if_
             let lost = Ref::flush(&reference).await.err().map_or(0, |it| it.lost().total());
             let expected = if millis < 4_000 && is_awaited { (1, 0) } else { (0, 1) };
             assert_eq!((jobs.done() - before, lost), expected, "{case}");
-            // A known facet's sender is also shut, and gets as long again.
+            // A known facet's sender is also shut, and gets a second to answer.
             assert!(
-                took < if delay == Delay::KnownFacet { 9 * SECOND } else { 5 * SECOND },
+                took < if delay == Delay::KnownFacet { 6 * SECOND } else { 5 * SECOND },
                 "{case}: {took:?}"
             );
         }

@@ -88,7 +88,7 @@ impl Kinds {
             Ok(saved) => {
                 self.register::<O>(Kind::Saved(saved.into()));
                 let may_have_listeners =
-                    O::SHAPE.finds(|it| it.has_unsaved) || O::Interface::takes_references();
+                    O::SHAPE.finds(|it| it.has_unsaved) || O::Interface::passes_references();
                 self.registered
                     .entry(O::Interface::NAME)
                     .and_modify(|it| it.follows_by_default = !may_have_listeners);
