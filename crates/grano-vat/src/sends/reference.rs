@@ -166,7 +166,7 @@ impl Cap {
     /// [`Cap::flush`] for the program. It also fails if a one-way message has been lost that nobody had been told of.
     pub fn report_flush(&self) -> impl Future<Output = Result<()>> + Send + use<> {
         let told = self.known_sends().map_or(0, |sends| sends.told());
-        self.with_sends(self.flush(), move |result, sends| match (result, sends) {
+        self.with_sends(self.flush_through_moves(), move |result, sends| match (result, sends) {
             (result, None) => result.map(drop),
             (Ok(_), Some(sends)) => sends.check(told),
             (Err(error), Some(sends)) => {
@@ -174,6 +174,22 @@ impl Cap {
                 Err(sends.tell(error, has_broken))
             }
         })
+    }
+
+    /// A flush does no work, so one that a move has interrupted is sent again, to the next home.
+    fn flush_through_moves(&self) -> impl Future<Output = Result<Payload>> + Send + use<> {
+        let (this, mut reply) = (self.clone(), self.flush());
+        async move {
+            loop {
+                match reply.await {
+                    // A promise whose own call was interrupted gives that error for good.
+                    Err(error) if error.kind() == ErrorKind::Interrupted && this.failure().is_none() => {
+                        reply = this.flush();
+                    }
+                    outcome => return outcome,
+                }
+            }
+        }
     }
 
     fn with_sends<F: Future, R, T>(&self, outcome: F, tell: T) -> WithSends<F, T>

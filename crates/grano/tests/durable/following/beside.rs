@@ -33,19 +33,19 @@ impl Relay {
 }
 
 impl Ring {
-    fn slow_disks(&self) {
+    pub(super) fn slow_disks(&self) {
         (0..3).for_each(|index| self.network.set_sync_time(self.node(index), MOMENT));
     }
 
     /// Keeps the next hold open for most of a second.
-    async fn prolong_hold(&self) -> Result<grano::Reply<()>> {
+    pub(super) async fn prolong_hold(&self) -> Result<grano::Reply<()>> {
         let other = self.open(&self.bob, "other").await?;
         other.stall(800).await?;
         Ok(other.write("bob", 0))
     }
 
     /// Has Carol leave, and keeps Alice from her next home until the network heals.
-    async fn leave_alice_behind(&self) -> Result<Peer> {
+    pub(super) async fn leave_alice_behind(&self) -> Result<Peer> {
         (1..3).for_each(|index| self.network.cut(&self.alice, self.node(index)));
         self.leave(Change::Move).await?;
         self.node(1).peer("carol").await
@@ -369,4 +369,29 @@ async fn what_is_dropped_at_any_step_is_freed() -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_waits_for_the_messages_that_follow() -> Result<()> {
+    for (change, is_prolonged) in CHANGES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut it = Ring::start().await?;
+        let diary = it.open(&it.alice, "diary").await?;
+        let flushes = steadily(move |number| {
+            let flushed = diary.oneway().write("alice", number).map(|()| Ref::flush(&diary));
+            async { flushed?.await }
+        });
+        it.slow_disks();
+        let _queued = if is_prolonged { Some(it.prolong_hold().await?) } else { None };
+        it.there_and_back(change).await?;
+        assert_eq!(flushes.await.1, [], "{change:?}, {is_prolonged}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_on_the_promise_of_an_interrupted_call_fails() {
+    let (promise, resolver) = Promise::<Diary>::pending();
+    let flushed = Ref::flush(&promise.into_ref());
+    resolver.resolve(Err(grano::Error::new(ErrorKind::Interrupted, "its host moved")));
+    assert_eq!(flushed.await.unwrap_err().kind(), ErrorKind::Interrupted);
 }
