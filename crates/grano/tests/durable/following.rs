@@ -11,6 +11,8 @@ use tokio::time::{Instant, sleep};
 use crate::objects::eventually;
 
 mod beside;
+mod limits;
+mod listeners;
 mod order;
 mod passes;
 #[cfg(feature = "sabotage")]
@@ -147,7 +149,7 @@ impl Ring {
         let contact =
             |at: usize| Contact { key: self.keys[at % 3].public(), hints: vec!["test.invalid:1".into()] };
         let others = [contact(index + 1), contact(index + 2)];
-        let builder = Node::builder()
+        let builder = listeners::register(Node::builder())
             .saved::<Diary>()
             .follows::<Diary>()
             .allow_saved_refs::<Diary>()

@@ -87,8 +87,9 @@ impl Kinds {
         match SavedType::of::<O>(O::Interface::NAME) {
             Ok(saved) => {
                 self.register::<O>(Kind::Saved(saved.into()));
-                let may_have_listeners =
-                    O::SHAPE.finds(|it| it.has_unsaved) || O::Interface::passes_references();
+                // A plain reference is in an `UntilRestart`.
+                let ends_at_restart = O::SHAPE.finds(|it| it.has_unsaved || it.is("reference"));
+                let may_have_listeners = ends_at_restart || O::Interface::passes_references();
                 self.registered
                     .entry(O::Interface::NAME)
                     .and_modify(|it| it.follows_by_default = !may_have_listeners);
