@@ -56,24 +56,24 @@ impl Leadership {
                 // A file's chunk is no sign that more writes are about to come.
                 let waits = open.iter().any(|it| !it.changes.ends_with(&BULK)).then(|| spacing.waits());
                 tokio::select! {
-                                    biased;
-                                    Some(response) = outcomes.next() => match response.map(|it| it.data) {
-                                        Ok(Outcome::Fenced) => return,
-                                        Ok(Outcome::Early) | Err(_) => break,
-                                        Ok(_) => {
-                                            let (waiters, outcome) = (open.pop_front().expect("it was proposed").waiters, self.check());
-                                            waiters.into_iter().for_each(|waiter| waiter.tell(outcome.clone()));
-                                        }
-                                    },
-                                    () = &mut election => break,
-                                    () = self.entry_is_due(waits), if open.len() < MOST_ENTRIES && bytes < MAX_WINDOW => {
-                                        latest += 1;
-                spacing.note_entry(Instant::now());
-                                        let proposal = self.take_entry(latest);
-                                        outcomes.push_back(propose(&proposal));
-                                        open.push_back(proposal);
-                                    }
-                                }
+                    biased;
+                    Some(response) = outcomes.next() => match response.map(|it| it.data) {
+                        Ok(Outcome::Fenced) => return,
+                        Ok(Outcome::Early) | Err(_) => break,
+                        Ok(_) => {
+                            let (waiters, outcome) = (open.pop_front().expect("it was proposed").waiters, self.check());
+                            waiters.into_iter().for_each(|waiter| waiter.tell(outcome.clone()));
+                        }
+                    },
+                    () = &mut election => break,
+                    () = self.entry_is_due(waits), if open.len() < MOST_ENTRIES && bytes < MAX_WINDOW => {
+                        latest += 1;
+                        spacing.note_entry(Instant::now());
+                        let proposal = self.take_entry(latest);
+                        outcomes.push_back(propose(&proposal));
+                        open.push_back(proposal);
+                    }
+                }
             }
             tokio::time::sleep(BUSY_TICK).await;
         }

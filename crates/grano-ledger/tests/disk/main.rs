@@ -3,6 +3,7 @@
 mod cluster;
 mod damage;
 mod files;
+mod flushes;
 mod folder;
 mod group;
 mod panics;

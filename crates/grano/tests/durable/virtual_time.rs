@@ -10,6 +10,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::objects::{Shelf, builder, eventually};
 
+mod tickets;
+
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Three nodes that keep each other's ledgers, with Carol's shelf at the first.

@@ -90,6 +90,48 @@ async fn each_in_a_chain_of_shares_writes_after_his_giver() -> Result<()> {
     Ok(())
 }
 
+/// Only a tenant that stays behind refuses any. What comes of such a share then ends at the refusal.
+#[tokio::test(start_paused = true)]
+async fn a_chain_of_shares_outlasts_a_long_hold_and_slow_saves() -> Result<()> {
+    let cases = [Change::Drain, Change::Move].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for (change, is_behind) in cases {
+        let mut it = Ring::start().await?;
+        let dave = it.network.peer().await;
+        let next = give(&it.bob, &it.bob.host(Reviewer), &dave).await?;
+        let relay = give(&dave, &dave.host(Relay { next }), &it.alice).await?;
+        let (diary, other) = (it.open(&it.alice, "diary").await?, it.open(&it.bob, "other").await?);
+        let expected = Arc::new(Mutex::new(std::collections::BTreeMap::new()));
+        let shares = steadily({
+            let (diary, expected) = (diary.clone(), expected.clone());
+            move |number| {
+                let passed = diary.oneway().write("alice", number).map(|()| relay.pass(&diary, number));
+                let (writers, expected) = (usize::from(passed.is_ok()), expected.clone());
+                async move {
+                    let outcome = async { passed?.await }.await;
+                    expected.lock().unwrap().insert(number, if outcome.is_ok() { 3 } else { writers });
+                    outcome
+                }
+            }
+        });
+        (0..3).for_each(|index| it.network.set_sync_time(it.node(index), 2 * MOMENT));
+        other.stall(2500).await?;
+        let _queued = other.write("bob", 0);
+        if is_behind {
+            other.oneway().write("bob", 1)?;
+        }
+        it.there_and_back(change).await?;
+        let ((_, errors), lines) = (shares.await, diary.lines().await?);
+        let case = format!("{change:?}, with {} errors from {:?} on", errors.len(), errors.first());
+        println!("{case}");
+        assert!(errors.is_empty() || is_behind, "{case}");
+        for (&number, &writers) in expected.lock().unwrap().iter() {
+            let order = Vec::from_iter(lines.iter().filter(|it| it.1 == number).map(|it| &*it.0));
+            assert_eq!(order, ["alice", "relay", "bob"][..writers], "{number} in a {case}");
+        }
+    }
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 async fn forwards_through_another_nodes_facet_start_once_in_order() -> Result<()> {
     for (change, place) in
