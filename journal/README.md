@@ -29,6 +29,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Revoking a share ends the sharing](membranes.md), except for its forwarders
 - [The host checks the sharer's gate](held-gates.md)
 - [A role or an expiry is a gate that goes by value](roles.md)
+- [A login is a gate that is saved as its account](logins.md)
 - [Every later holder checks a guard](inherited-guards.md)
 - [A facet's forward is its caller's message](forwards.md)
 - [A lost forward breaks its sender's reference](lost-forwards.md)

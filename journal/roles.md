@@ -74,5 +74,3 @@ So cores and the p99 rise by 4% at most, and packets not at all. But the p99's e
 ## What stands in the way
 
 Each narrowed share makes an offer at its giver. Each expiry takes a gate, a row and an export of its own at its host, where plain shares of one object in a session are one export. Rounding expiries down to share those would cut the memory, and was not tried.
-
-There are no logins yet. A login would stand for its account wherever access is saved, but must not where a reference follows a move.

@@ -393,6 +393,18 @@ pub(crate) enum TicketCommand {
         #[arg(long)]
         ocapn: bool,
     },
+    /// Make a login: a ticket that opens what a user's account does. Her shares outlast it
+    Login {
+        tenant: String,
+        /// The account: its grant's id, its ticket, or a file that holds that
+        account: String,
+        /// End the login after a time such as 90m or 7d
+        #[arg(long, value_name = "TIME", value_parser = parse_lifetime, default_value = "12h")]
+        expires_in: Duration,
+        /// Write the ticket to a new file that only you can read
+        #[arg(short, long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
     /// List a tenant's grants. The node does not know the tickets themselves
     List {
         tenant: String,

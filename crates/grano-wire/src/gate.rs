@@ -20,10 +20,18 @@ pub struct GateId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl GateId {
     const FIRST_CONTACT: u64 = 1 << 63;
+    const LOGIN: u64 = 1 << 62;
 
     /// A holder must know the gate's kind before its maker has answered. In the name, no giver can change it.
-    pub fn new(random: u64, is_first_contact: bool) -> GateId {
-        GateId(random & !Self::FIRST_CONTACT | if is_first_contact { Self::FIRST_CONTACT } else { 0 })
+    pub fn new(random: u64, is_first_contact: bool, is_login: bool) -> GateId {
+        let kind =
+            if is_first_contact { Self::FIRST_CONTACT } else { 0 } | if is_login { Self::LOGIN } else { 0 };
+        GateId(random & !(Self::FIRST_CONTACT | Self::LOGIN) | kind)
+    }
+
+    /// Whether its maker vouches for an account in its place.
+    pub fn is_login(self) -> bool {
+        self.0 & Self::LOGIN != 0
     }
 
     /// Whether it stands for a gate that is no membrane.

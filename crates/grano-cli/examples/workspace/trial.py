@@ -126,8 +126,11 @@ async def furnish() -> None:
         await run(*at, "tenant", "add", f"tenant{node}")
         for kind in ("account", "doc"):
             await run(*at, "object", "create", f"tenant{node}", kind, "main")
-        for kind in ("account", "wallet", "editor", "viewer"):
-            await run(*at, "ticket", "mint", f"tenant{node}", kind, "main", "--out", f"{kind}{node}")
+        mint = (*at, "ticket", "mint", f"tenant{node}")
+        await run(*mint, "account", "main", "--out", f"account{node}")
+        await run(*mint, "account", "main", "--role", "customer", "--out", f"wallet{node}")
+        for role in ("editor", "viewer"):
+            await run(*mint, "doc", "main", "--role", role, "--out", f"{role}{node}")
     for node in NODES:
         await run("call", f"account{node}", "deposit", "opening", FUNDS)
         await run("call", f"account{node}", "add_payee", "next", f"account{(node + 1) % len(NODES)}")

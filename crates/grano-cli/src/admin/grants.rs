@@ -19,6 +19,7 @@ pub(crate) struct GrantRow {
     pub expires: Option<String>,
     pub state: String,
     pub first_contact: bool,
+    pub login: bool,
     pub roles: Vec<String>,
     pub label: String,
     pub parents: Vec<String>,
@@ -37,6 +38,11 @@ impl GrantRow {
         (roles, self.expires.as_deref().unwrap_or("never"))
     }
 
+    /// Its kind as a cell of a table.
+    pub(crate) fn opens(&self) -> String {
+        if self.login { format!("{} (login)", self.kind) } else { self.kind.clone() }
+    }
+
     pub(super) fn new(grant: GrantInfo, kinds: &Kinds) -> Self {
         let expired = grant.expires.is_some_and(|expires| expires <= SystemTime::now());
         Self {
@@ -51,6 +57,7 @@ impl GrantRow {
             }
             .to_owned(),
             first_contact: grant.first_contact,
+            login: grant.login,
             roles: grant.roles.iter().map(ToString::to_string).collect(),
             label: grant.label,
             parents: grant.parents.iter().map(ToString::to_string).collect(),

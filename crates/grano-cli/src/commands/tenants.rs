@@ -8,7 +8,7 @@ use grano_ocapn::{Locator, SturdyRef};
 use serde_json::json;
 
 use crate::admin::{Admin, GrantRow, ObjectRow, PostRow, TenantRow, TreeRow};
-use crate::args::{GrantOptions, ObjectCommand, ObjectName, TenantCommand, TicketCommand};
+use crate::args::{ObjectCommand, ObjectName, TenantCommand, TicketCommand};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{Output, progress, short, table};
 use crate::secrets::PrivateFile;
@@ -125,7 +125,13 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
     match command {
         TicketCommand::Mint { object, options, out, ocapn } => {
             let locator = if ocapn { Some(ocapn_locator(admin).await?) } else { None };
-            mint(admin, object, options, out.as_deref(), locator, output).await
+            let minting = async || answer(admin.mint(object, options)).await;
+            hand_out(minting, out.as_deref(), locator, output).await
+        }
+        TicketCommand::Login { tenant, account, expires_in, out } => {
+            let account = grant_id(&account).await?;
+            let minting = async || answer(admin.log_in(tenant, account, expires_in)).await;
+            hand_out(minting, out.as_deref(), None, output).await
         }
         TicketCommand::List { tenant, kind, name } => {
             let object = kind.zip(name).map(|(kind, name)| ObjectName { tenant: tenant.clone(), kind, name });
@@ -139,10 +145,10 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
                 Ok(page)
             };
             let row = |grant: &GrantRow| {
-                let (GrantRow { id, kind, name, state, first_contact, label, .. }, (roles, expires)) =
+                let (GrantRow { id, name, state, first_contact, label, .. }, (roles, expires)) =
                     (grant, grant.limits());
                 let membrane = if *first_contact { "no" } else { "yes" };
-                [id, kind, name, expires, state, membrane, &roles, label].map(String::from)
+                [id, &grant.opens(), name, expires, state, membrane, &roles, label].map(String::from)
             };
             output
                 .show_pages(
@@ -159,7 +165,7 @@ pub(super) async fn ticket(command: TicketCommand, admin: &Ref<Admin>, output: O
             let row = |TreeRow { depth, tenant, grant }: &TreeRow| {
                 let id = "  ".repeat(MAX_INDENT.min(*depth)) + &grant.id;
                 let (roles, expires) = grant.limits();
-                [&depth.to_string(), &id, tenant, &grant.kind, &grant.name, &roles, expires, &grant.label]
+                [&depth.to_string(), &id, tenant, &grant.opens(), &grant.name, &roles, expires, &grant.label]
                     .map(String::from)
             };
             let heading = ["DEPTH", "GRANT", "TENANT", "KIND", "NAME", "ROLE", "EXPIRES", "LABEL"];
@@ -196,16 +202,15 @@ async fn ocapn_locator(admin: &Ref<Admin>) -> Outcome<Locator> {
     answer(admin.ocapn_locator()).await?.parse().map_err(|error| Failure::new(Exit::Failed, error))
 }
 
-async fn mint(
-    admin: &Ref<Admin>,
-    object: ObjectName,
-    options: GrantOptions,
+/// Mints only once there is a place for the ticket.
+async fn hand_out(
+    mint: impl AsyncFnOnce() -> Outcome<grano::Ticket>,
     out: Option<&Path>,
     ocapn: Option<Locator>,
     output: Output,
 ) -> Outcome {
     let file = out.map(PrivateFile::stage_new).transpose()?;
-    let ticket = answer(admin.mint(object, options)).await?;
+    let ticket = mint().await?;
     let grant = ticket.grant_id().to_string();
     let ticket = match ocapn {
         Some(peer) => SturdyRef::of_ticket(peer, &ticket).to_string(),

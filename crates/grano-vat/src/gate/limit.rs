@@ -11,7 +11,7 @@ use grano_proto::rules::Rule;
 use grano_wire::{Limit, Role, Time};
 use parking_lot::Mutex;
 
-use super::model::{Gate, GateSpec, Gates};
+use super::model::{Gate, GateSpec, Gates, Purpose};
 use crate::cap::Servant;
 use crate::vat::Vat;
 use crate::{Error, ErrorKind, Result};
@@ -30,14 +30,14 @@ impl Gate {
     fn of_limit(limit: Limit, keepsake: impl Send + Sync + 'static) -> Arc<Gate> {
         let expires = if let Limit::Until(end) = limit { Some(end) } else { None };
         let mut gate = Gate::open(GateSpec { is_membrane: true, expires, ..GateSpec::default() }, None);
-        gate.limit = Some(Box::new(Limiting(limit, Box::new(keepsake))));
+        gate.purpose = Some(Box::new(Purpose::Limit(Limiting(limit, Box::new(keepsake)))));
         Arc::new(gate)
     }
 
     /// The role or expiry that it is, if it is one.
     #[inline]
     pub fn limit(&self) -> Option<&Limit> {
-        self.limit.as_ref().map(|it| &it.0)
+        if let Purpose::Limit(limiting) = self.purpose.as_deref()? { Some(&limiting.0) } else { None }
     }
 
     /// The role that it is, if it is one.

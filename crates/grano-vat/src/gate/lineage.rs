@@ -14,12 +14,14 @@ impl Gate {
 
     fn grant(self: &Arc<Self>) -> u128 {
         let gate = self.original();
-        gate.told().map_or(gate.spec.tag, |told| told.grant)
+        gate.told().map_or(gate.lasting_tag(), |told| told.grant)
     }
 
     fn shares(&self) -> &[u128] {
         match self.told() {
             Some(told) => &told.shares,
+            // Its account is among its ancestors.
+            None if self.account().is_some() => &[],
             None if self.spec.tag != 0 && self.spec.is_membrane => std::slice::from_ref(&self.spec.tag),
             None => &[],
         }

@@ -10,6 +10,7 @@ pub(crate) mod holding;
 pub(crate) mod lending;
 pub(crate) mod limit;
 mod lineage;
+mod login;
 mod model;
 mod places;
 mod row;
@@ -23,6 +24,7 @@ mod tests;
 pub use grano_wire::MAX_GATES;
 
 pub(crate) use self::failure::Excused;
+pub use self::login::Account;
 pub use self::model::{Gate, GateSpec, Gates};
 pub(crate) use self::model::{Held, expired, moment};
 pub(crate) use self::places::{Entered, Lent, OnItsWay};

@@ -3,6 +3,7 @@
 mod facets;
 mod lasting;
 mod live;
+mod logins;
 mod posts;
 mod ring;
 mod saved;

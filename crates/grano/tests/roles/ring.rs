@@ -2,8 +2,8 @@
 
 use grano::testing::Network;
 use grano::{
-    Contact, Data, Fleet, Mint, Node, Peer, Promise, Ref, Result, Role, SavedRef, SecretKey, Stream, This,
-    Ticket, Unsaved,
+    CallKey, Contact, Data, Fleet, GrantId, Mint, Node, Peer, Promise, Ref, Result, Role, SavedRef,
+    SecretKey, Stream, This, Ticket, Unsaved,
 };
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -87,6 +87,43 @@ impl Book {
         minutes.into_iter().fold(post, |post, minutes| post.after(MINUTE * minutes)).send()
     }
 
+    #[role(viewer)]
+    pub async fn unshare(_: &This<Self>, share: GrantId) -> Result<bool> {
+        Peer::current().unwrap().revoke_under(&grano::access()?, share).await
+    }
+
+    /// Takes its caller's access, and shares under that a minute later.
+    pub async fn share_late(_: &This<Self>) -> Result<()> {
+        let (host, access) = (Peer::current().unwrap(), grano::access()?);
+        host.clone().spawn_own(async move {
+            sleep(MINUTE).await;
+            host.mint::<Book>("book").under(&access).await
+        });
+        Ok(())
+    }
+
+    #[role(viewer)]
+    pub fn user(&self) -> Result<(Option<String>, Option<GrantId>)> {
+        Ok((grano::access()?.user(), grano::grant()))
+    }
+
+    pub async fn path(_: &This<Self>) -> Result<Vec<GrantId>> {
+        Ok(grano::access()?.path().await?.iter().map(|it| it.id).collect())
+    }
+
+    pub async fn log_out(_: &This<Self>) -> Result<bool> {
+        Peer::current().unwrap().revoke(grano::access()?.login().unwrap()).await
+    }
+
+    pub fn edit_once(&mut self, #[once] key: CallKey) -> u32 {
+        self.edits += 1;
+        self.edits
+    }
+
+    pub fn edit_later(&mut self) -> Result<()> {
+        grano::post::<Self>().edit().after(MINUTE).send()
+    }
+
     /// Its change is rolled back.
     #[role(viewer)]
     pub fn spoil(&mut self) {
@@ -149,6 +186,12 @@ impl Ring {
 
     pub async fn stop_node(&mut self, index: usize) {
         assert!(self.nodes[index].take().expect("it is running").shutdown().await.is_empty());
+    }
+
+    /// Brings Carol back from a backup of herself, with every grant closed.
+    pub async fn restore_carol(&self, backup: &[u8]) -> Result<Peer> {
+        self.node(CAROL).remove_peer("carol").await?;
+        self.node(CAROL).restore_peer().append(backup).await?.finish().await
     }
 
     pub fn node(&self, index: usize) -> &Node {

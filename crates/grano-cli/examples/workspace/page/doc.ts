@@ -1,40 +1,29 @@
 // A document of the workspace, used through any number of breaks.
-import {
-  type Client,
-  call,
-  GranoError,
-  Invalid,
-  items,
-  type Reconnecting,
-  type Ref,
-  type Stream,
-} from 'grano';
+import { type Client, GranoError, Invalid, items, type Reconnecting, type Ref, type Stream } from 'grano';
 
 export type GrantId = Uint8Array;
+export type Role = 'viewer' | 'commenter' | 'editor';
 
 export interface Holder {
-  share: { id: GrantId; label: string; type_name: string };
+  share: { id: GrantId; label: string; roles: Role[] };
   /** These two are set for a folder's entry, and for those who reach the document through it. */
   saved_by: unknown;
   through: GrantId | null;
 }
 
-/** The owner's methods, from `objects.rs`. An editor lacks `who`, and a viewer has only `follow`. */
+/** The owner's methods, from `objects.rs`. An editor lacks `who`, and a viewer has only `follow` and `roles`. */
 export interface Doc {
   follow(after: string | 0): Stream<[position: string, line: string]>;
   append(key: string, line: string): number;
-  invite(name: string, mayEdit: boolean): string;
+  invite(name: string, role: Role): string;
   who(): Holder[];
   unshare(grant: GrantId): boolean;
-}
-
-interface Description {
-  methods: { name: string }[];
+  roles(): Role[];
 }
 
 export interface Follower {
-  /** It hears this every few seconds, with the methods that its ticket's role has. */
-  live(methods: string[]): void;
+  /** It hears this every few seconds, with its ticket's roles. */
+  live(roles: Role[]): void;
   reconnecting(): void;
   add(line: string): void;
   /** The document has been replaced, and its lines follow from the first. */
@@ -106,10 +95,10 @@ export class OpenDoc {
   async #watch(follower: Follower, end: AbortSignal): Promise<void> {
     for (;;) {
       const overdue = setTimeout(() => end.aborted || follower.reconnecting(), WATCH_MS);
-      const { methods } = (await this.insist((doc) => call(doc, '$describe'))) as Description;
+      const roles = await this.insist((doc) => doc.roles());
       clearTimeout(overdue);
       if (end.aborted) return;
-      follower.live(methods.map(({ name }) => name));
+      follower.live(roles);
       await sleep(WATCH_MS);
     }
   }

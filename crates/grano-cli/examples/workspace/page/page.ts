@@ -1,8 +1,15 @@
 // Shows the document whose ticket follows the `#` of the page's address. Browsers never send that part to a server.
 import { connect, Refused, Revoked } from 'grano';
-import { type Holder, OpenDoc } from './doc.js';
+import { type Holder, OpenDoc, type Role } from './doc.js';
 
-const ROLES: Record<string, string> = { Doc: 'Owner', Editor: 'Can edit', Viewer: 'Can read' };
+const TITLES = { viewer: 'Can read', commenter: 'Can comment', editor: 'Can edit', owner: 'Owner' };
+
+/** A ticket allows what all its roles do. */
+function least(roles: Role[]): Role | 'owner' {
+  return (['viewer', 'commenter', 'editor'] as const).find((role) => roles.includes(role)) ?? 'owner';
+}
+
+const mayEdit = (role: Role | 'owner') => role === 'editor' || role === 'owner';
 
 const part = (id: string) => document.getElementById(id) as HTMLElement;
 const input = (id: string) => part(id) as HTMLInputElement;
@@ -22,10 +29,9 @@ function showStatus(state: 'live' | 'waiting' | 'ended', text: string): void {
 }
 
 /** Shows only the controls that the ticket's role can use. The host is what enforces that. */
-function offer(methods: string[]): void {
-  part('write').hidden = !methods.includes('append');
-  part('sharing').hidden = !methods.includes('invite');
-  part('access').hidden = !methods.includes('who');
+function offer(role: Role | 'owner'): void {
+  part('write').hidden = part('sharing').hidden = !mayEdit(role);
+  part('access').hidden = role !== 'owner';
 }
 
 function onSubmit(form: string, act: () => void): void {
@@ -58,9 +64,10 @@ function write(doc: OpenDoc): void {
 }
 
 async function invite(doc: OpenDoc): Promise<void> {
-  const [name, mayEdit] = [input('name').value, input('may-edit').checked];
+  const name = input('name').value;
+  const role = input('may-edit').checked ? 'editor' : 'viewer';
   input('name').value = part('problem').textContent = '';
-  const ticket = await doc.once((it) => it.invite(name, mayEdit));
+  const ticket = await doc.once((it) => it.invite(name, role));
   part('invited').textContent = `Give ${name} this link`;
   input('link').value = new URL(`#${ticket}`, location.href).href;
   part('invitation').hidden = false;
@@ -77,13 +84,13 @@ async function revoke(doc: OpenDoc, { share }: Holder): Promise<void> {
 }
 
 function holderRow(doc: OpenDoc, holder: Holder): HTMLElement {
-  const { label, type_name } = holder.share;
+  const { label, roles } = holder.share;
   const isDirect = !holder.saved_by && !holder.through;
   const name = label || (holder.saved_by ? 'A folder' : 'Somebody');
-  const role = isDirect ? (ROLES[type_name] ?? type_name) : 'Through a share';
+  const role = isDirect ? TITLES[least(roles)] : 'Through a share';
   const row = element('li', element('div', element('bdi', name), element('small', role)));
   row.className = 'row';
-  if (isDirect && type_name !== 'Doc') {
+  if (isDirect && roles.length > 0) {
     const button = row.appendChild(element('button', 'Revoke'));
     button.ariaLabel = `Revoke ${name}`;
     button.onclick = () => revoke(doc, holder).catch(report(`revoke ${name}`));
@@ -109,9 +116,9 @@ async function show(ticket: string): Promise<void> {
   onSubmit('write', () => write(doc));
   onSubmit('invite', () => invite(doc).catch(report('invite')));
   await doc.follow({
-    live(methods) {
-      offer(methods);
-      showStatus('live', methods.includes('append') ? 'Live' : 'Live, read-only');
+    live(roles) {
+      offer(least(roles));
+      showStatus('live', mayEdit(least(roles)) ? 'Live' : 'Live, read-only');
       // Editors invite people too, so the list can change at any time.
       listHolders(doc).catch(report('list who has access'));
     },
@@ -125,6 +132,6 @@ addEventListener('hashchange', () => location.reload());
 addEventListener('beforeunload', (event) => part('unsaved').hasChildNodes() && event.preventDefault());
 show(location.hash.slice(1)).catch((error) => {
   const hasEnded = error instanceof Revoked || error instanceof Refused;
-  offer([]);
+  offer('viewer');
   showStatus('ended', hasEnded ? 'Your access has ended.' : `Cannot show the document: ${reason(error)}`);
 });

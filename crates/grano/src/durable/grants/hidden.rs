@@ -12,6 +12,7 @@ use grano_vat::{
 };
 use parking_lot::Mutex;
 
+use super::logins::ListedShare;
 use super::open::unknown;
 use super::remote::{Probe, has_ended};
 use super::{SavedAccess, Stored};
@@ -141,8 +142,13 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
         // After a takeover or a reload the key restores a new instance, and the old one's references have broken.
         return Err(live.failure().unwrap_or_else(unnamed));
     }
-    let SavedAccess { parents, through, limits } = tenant.save_access(&term, live.gates()).await?;
-    let place = tenant.place(&term, &parents, &object).await?;
+    let (mut access, logins) = (tenant.save_access(&term, live.gates()).await?, live.gates().logins());
+    let (place, mut batch) = (tenant.place(&term, &access.parents, &object).await?, Batch::new());
+    let share = match logins.is_empty() {
+        true => None,
+        false => Some(tenant.list_share(&term, &mut access, &object, &mut batch).await?),
+    };
+    let SavedAccess { parents, through, limits } = access;
 
     let secret = Secret::random();
     let (id, proof) = secret.digest();
@@ -151,7 +157,6 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
         hidden: Some(Hidden { through, holder }),
         ..GrantRecord::new(proof, object, term.stamp(), tenant.key, parents).limited(limits)
     };
-    let mut batch = Batch::new();
     record.put(tenant.grant_key(id), &mut batch);
     record.index(tenant.grant_key(id), &mut batch);
     let address = tenant.services().address(&term)?;
@@ -159,14 +164,21 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
 
     // A release waits for this, or it could pass an acceptance that is on its way.
     let offered = term.memory(tenant.space).shares.offers.lock(id).await;
-    let (peer, unwritten) = (tenant.peer()?, Mutex::new(Some((batch, place, offered))));
+    let (peer, unwritten) = (tenant.peer()?, Mutex::new(Some((batch, place, offered, share, logins))));
     let accept = move |_| {
         let (tenant, term, unwritten) = (tenant.clone(), term.clone(), unwritten.lock().take());
         async move {
-            let (batch, place, offered) = unwritten.ok_or_else(|| Error::failed("it was accepted before"))?;
-            let space = tenant.space;
-            let writing =
-                async move { term.write_in_turn(space, batch).await.map(|()| drop((place, offered))) };
+            let (batch, place, offered, share, logins) =
+                unwritten.ok_or_else(|| Error::failed("it was accepted before"))?;
+            // Its holder chooses when to accept.
+            logins.failure(term.core.now()).map_or(Ok(()), Err)?;
+            let host = tenant.clone();
+            let writing = async move {
+                term.write_in_turn(host.space, batch).await?;
+                drop((place, offered));
+                let Some(ListedShare { id, place: _written }) = share else { return Ok(()) };
+                host.keep_if_logged_in(&term, id, &logins).await
+            };
             tenant.services().finish(writing).await.and_then(|()| data::encode(&()))
         }
         .boxed()

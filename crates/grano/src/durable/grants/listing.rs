@@ -49,6 +49,9 @@ pub struct GrantInfo {
     /// It allows only what all of these [roles](super::Mint::role) do. Those of its ancestors are among them.
     #[serde(default)]
     pub roles: Vec<Role>,
+    /// It is a [login](Peer::log_in). Its one parent is its account, whose label it has.
+    #[serde(default)]
+    pub login: bool,
 }
 
 crate::data::serde::trusted!(GrantInfo: "grant", MAP;);
@@ -292,10 +295,10 @@ impl Standing {
         let (GrantKey { host, id }, record) = grant;
         let parents = record.parents(host).map(|parent| parent.id);
         let parents = parents.chain(record.remote_parents.iter().map(RemoteParent::id)).collect();
-        let roles = record.roles();
+        let (roles, login) = (record.roles(), record.is_login);
         let GrantRecord { object: ObjectName { type_name, key }, label, first_contact, .. } = record.record;
         Ok(Some((
-            GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact, roles },
+            GrantInfo { id, type_name, key, expires, parents, closed, label, first_contact, roles, login },
             remote,
         )))
     }
@@ -316,6 +319,7 @@ impl Standing {
             life = life.under(&parents);
         }
         let stands = !self.has_expired(record)
+            && !record.is_closed_login()
             && self.is_hosted(*key)?
             && !self.has_lost_its_object(*key, &record.object)?;
         Ok(stands.then_some(life))

@@ -11,7 +11,6 @@ use futures_util::future::BoxFuture;
 use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Gates, Limit, Result, Role, turn};
 
-use super::inquiry::ended_meanwhile;
 use super::{Access, SavedLimits};
 use crate::durable::grants::record::GrantRecord;
 use crate::durable::leadership::group::Tenant;
@@ -117,6 +116,7 @@ struct Request {
 
 impl Mint {
     /// Makes a ticket that ends with a caller's [`access`](crate::access), as a re-share should.
+    /// If she came through a [login](Peer::log_in), it ends with her account instead.
     ///
     /// The mint fails if that could not be kept, as when the call came through a [revocable](Ref::revocable) reference.
     pub fn under(self, access: &Access) -> Mint<Decided> {
@@ -212,9 +212,7 @@ impl Request {
         }
         let limits = SavedLimits::of(&gates.limited(&self.roles, &services.core)?, &services.core);
         let parents = tenant.grants_among(&term, &gates).await?;
-        for parent in &parents.remote {
-            tenant.leave_stub(&term, parent).await.map_err(no_stub)?;
-        }
+        tenant.leave_stubs(&term, &parents).await?;
         let place = match parents.is_empty() {
             true => None,
             false => Some(tenant.place(&term, &parents, &object).await?),
@@ -246,18 +244,9 @@ impl Request {
         services
             .finish(async move { writer.write_in_turn(space, batch).await.map(|()| drop(place)) })
             .await?;
+        tenant.keep_if_logged_in(&term, id, &gates).await?;
 
         Ok(Grant { id, ticket: Ticket::at(tenant.services().address(&term)?, tenant.key, secret) })
-    }
-}
-
-fn no_stub(error: Error) -> Error {
-    match ended_meanwhile(error) {
-        error if matches!(error.kind(), ErrorKind::Revoked | ErrorKind::Overloaded) => error,
-        error => Error::not_delivered(format_args!(
-            "this access came through a share of another node, which did not note the re-share: {}",
-            error.message()
-        )),
     }
 }
 
@@ -314,8 +303,8 @@ async fn bind(
 /// A saved grant. The host keeps no copy of the ticket, so this is the only chance to read it.
 #[derive(Clone, Debug)]
 pub struct Grant {
-    id: GrantId,
-    ticket: Ticket,
+    pub(super) id: GrantId,
+    pub(super) ticket: Ticket,
 }
 
 impl Grant {

@@ -12,6 +12,7 @@ mod holders;
 mod inquiry;
 mod limits;
 mod listing;
+mod logins;
 mod mint;
 mod offshoots;
 mod open;

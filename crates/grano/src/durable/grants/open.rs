@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use grano_vat::{Cap, Error, ErrorKind, Gate, GateSpec, Gates, PublicKey, Result};
+use grano_vat::{Account, Cap, Error, ErrorKind, Gate, GateSpec, Gates, PublicKey, Result};
 
 use super::listing::{self, Standing};
 use super::parents::Parents;
@@ -176,7 +176,9 @@ impl Tenant {
         // Before the read too, or a host that is being restored could lend its new tenure to a verdict on the old.
         let (tenure, date) = (term.tenure_of(key.host), self.services().core.date());
         let record = term.grant(key)?.filter(|it| !it.is_expired(date)).ok_or_else(unknown)?;
-        if record.is_closed() {
+        if record.is_closed_login() {
+            return Err(unknown());
+        } else if record.is_closed() {
             let more = if term.is_left_closed(key.host, &record)? { LEFT_CLOSED } else { "" };
             return Err(Error::refused(format_args!("{CLOSED}{more}")));
         }
@@ -203,14 +205,20 @@ impl Tenant {
         if let Some(limits) = &record.limits {
             parents = limits.put_on(parents, &self.services().core)?;
         }
-        let gate = Gate::new(GateSpec {
+        let spec = GateSpec {
             tenure: Some(tenure),
             expires: None,
             tag: key.id.gate_tag(),
             host: Some(key.host),
             parents,
             is_membrane: !record.first_contact,
-        });
+        };
+        let gate = match record.parents(key.host).next().filter(|_| record.is_login) {
+            Some(account) => {
+                Gate::login(spec, Account { tag: account.id.gate_tag(), label: record.label.clone() })
+            }
+            None => Gate::new(spec),
+        };
         let gate = term.gates.insert(key, record.needed_instance(), gate);
         if let Some(date) = record.expiry() {
             term.gates.expire_on(key.id, &gate, date, &self.services().core);

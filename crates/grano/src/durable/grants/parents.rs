@@ -17,7 +17,7 @@ use crate::durable::records;
 const MAX_ANCESTORS: usize = 1000;
 const _: () = assert!(MAX_ANCESTORS + 16 <= MAX_GATES);
 
-/// The grants that some gates stand for, except those that are known to be another's ancestors.
+/// The grants that some gates stand for, except those that are known to be another's ancestors. None is a login.
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(in crate::durable) struct Parents {
     pub local: Vec<GrantKey>,
@@ -62,10 +62,11 @@ impl Tenant {
     pub async fn grants_among(&self, term: &LeaderTerm, gates: &Gates) -> Result<Parents> {
         let (mut parents, others) = local_parents(term, gates)?;
         for gate in others {
-            parents.remote.push(match gate.held_as() {
+            let parent = match gate.held_as() {
                 Some(name) => self.ask_maker(name).await?,
                 None => remote::vouch(&self.services().core, gate).await?,
-            });
+            };
+            add_once(&mut parents.remote, parent);
         }
         Ok(parents)
     }
@@ -79,7 +80,7 @@ impl Tenant {
         let (mut parents, others) = local_parents(term, gates)?;
         for gate in others {
             let voucher = Some(gate.voucher()?).filter(|it| !it.is_empty()).ok_or_else(only_in_memory)?;
-            parents.remote.push(records::from_bytes(&voucher)?);
+            add_once(&mut parents.remote, records::from_bytes(&voucher)?);
         }
         Ok(self.access_under(parents, gates))
     }
@@ -119,6 +120,7 @@ fn local_parents<'a>(term: &LeaderTerm, gates: &'a Gates) -> Result<(Parents, Ve
         let why = format!("a grant can depend on {MAX_ANCESTORS} others at most");
         return Err(Error::new(ErrorKind::Invalid, why));
     }
+    gates.login_failure(term.core.now()).map_or(Ok(()), Err)?;
     let (mut parents, mut others) = (Parents::default(), Vec::new());
     for gate in gates.innermost().into_iter().map(Gate::original).filter(|gate| gate.limit().is_none()) {
         if gate.held_as().is_some() {
@@ -127,13 +129,20 @@ fn local_parents<'a>(term: &LeaderTerm, gates: &'a Gates) -> Result<(Parents, Ve
         }
         check(gate)?;
         match term.gates.grant_of(gate) {
-            Some(key) => parents.local.push(key),
+            Some(key) => add_once(&mut parents.local, key.in_place_of(gate)),
             // A saved object's own gate, which every open adds again.
             None if gate.spec().tag == 0 => {}
             None => others.push(gate),
         }
     }
     Ok((parents, others))
+}
+
+/// Two logins may have one account.
+fn add_once<T: PartialEq>(parents: &mut Vec<T>, parent: T) {
+    if !parents.contains(&parent) {
+        parents.push(parent);
+    }
 }
 
 /// Whether anything that outlasts a restart can depend on this gate of this node.

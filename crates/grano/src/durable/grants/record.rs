@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use grano_ledger::Batch;
-use grano_vat::{PublicKey, Role};
+use grano_vat::{Gate, PublicKey, Role};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::durable::grants::{Parents, RemoteParent, Root, SavedAccess, SavedLimits};
@@ -21,6 +21,11 @@ pub(in crate::durable) struct GrantKey {
 impl GrantKey {
     pub fn space(&self) -> Space {
         Space::of(&self.host)
+    }
+
+    /// What to save for this grant's gate: itself, or a login's account.
+    pub fn in_place_of(self, gate: &Gate) -> Self {
+        Self { id: GrantId(gate.lasting_tag().to_be_bytes()), ..self }
     }
 
     pub fn record(&self) -> Vec<u8> {
@@ -69,6 +74,9 @@ pub(in crate::durable) struct GrantRecord {
     /// They spread to whatever comes out of it, even if it is for first contact. Their date is in `expires` too.
     #[serde(deserialize_with = "super::limits::unless_record_ends")]
     pub limits: Option<SavedLimits>,
+    /// Its one parent is its account, whose label it has. See [`logins`](super::logins).
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub is_login: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +113,7 @@ impl GrantRecord {
             root: None,
             hidden: None,
             limits: None,
+            is_login: false,
         }
     }
 

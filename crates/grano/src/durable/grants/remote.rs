@@ -91,7 +91,8 @@ pub(super) async fn vouch(core: &Vat, gate: &Arc<Gate>) -> Result<RemoteParent> 
     let host = gate.spec().host.and_then(|host| core.peer(&host)).map(Peer::from_raw).ok_or_else(moved)?;
     let tenant = Tenant::of(&host)?;
     let term = tenant.serving().await?;
-    tenant.voucher(&term, term.gates.grant_of(gate).ok_or_else(moved)?.id)
+    Gates::default().with(gate)?.login_failure(core.now()).map_or(Ok(()), Err)?;
+    tenant.voucher(&term, term.gates.grant_of(gate).ok_or_else(moved)?.in_place_of(gate).id)
 }
 
 /// Answers a node that holds one of this node's gates. Only those who were given its name can know it.

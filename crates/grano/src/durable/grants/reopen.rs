@@ -18,6 +18,7 @@ impl Peer {
     ///
     /// A ledger that is restored with no keeper to vouch for it may have missed revocations, so
     /// it closes every grant. Reopen those that you know were not revoked since the backup.
+    /// A [login](Self::log_in) is never reopened.
     pub async fn reopen(&self, id: GrantId) -> Result<bool> {
         Ok(Tenant::of(self)?.reopen(&[id]).await? > 0)
     }
@@ -88,7 +89,7 @@ impl Tenant {
                     let key = self.grant_key(id);
                     let revoking = term.gate_in_use(key).is_some_and(|gate| gate.is_closed());
                     if !revoking
-                        && term.grant(key)?.is_some_and(|grant| grant.is_closed())
+                        && term.grant(key)?.is_some_and(|grant| grant.is_closed() && !grant.is_login)
                         && let Some(record) = term.read(&key.record())?
                     {
                         GrantRecord { stamp: term.stamp(), ..record }.put(key, &mut batch);

@@ -11,12 +11,12 @@ use grano_ledger::Batch;
 use grano_vat::wire::MAX_VOUCHER;
 use grano_vat::{Error, ErrorKind, PublicKey, Result};
 
-use super::has_ended;
-use super::inquiry::{AT_ONCE, MAX_ENTRIES, Question, Route};
+use super::inquiry::{AT_ONCE, MAX_ENTRIES, Question, Route, ended_meanwhile};
 use super::listing::Stored;
 use super::open::unknown;
 use super::remote::RemoteParent;
 use super::tree::{GrantTree, GrantTreeEntry};
+use super::{Parents, has_ended};
 use crate::GrantId;
 use crate::durable::grants::record::GrantKey;
 use crate::durable::leadership::group::Tenant;
@@ -40,10 +40,28 @@ impl Tenant {
     }
 }
 
+fn no_stub(error: Error) -> Error {
+    match ended_meanwhile(error) {
+        error if matches!(error.kind(), ErrorKind::Revoked | ErrorKind::Overloaded) => error,
+        error => Error::not_delivered(format_args!(
+            "this access came through a share of another node, which did not note the re-share: {}",
+            error.message()
+        )),
+    }
+}
+
 /// The child's side.
 impl Tenant {
+    /// For a grant that is about to be written.
+    pub(super) async fn leave_stubs(&self, term: &LeaderTerm, parents: &Parents) -> Result<()> {
+        for parent in &parents.remote {
+            self.leave_stub(term, parent).await.map_err(no_stub)?;
+        }
+        Ok(())
+    }
+
     /// Does nothing for a parent in the fleet.
-    pub(super) async fn leave_stub(&self, term: &LeaderTerm, parent: &RemoteParent) -> Result<()> {
+    async fn leave_stub(&self, term: &LeaderTerm, parent: &RemoteParent) -> Result<()> {
         if !self.is_stranger(parent) {
             return Ok(());
         }

@@ -45,6 +45,7 @@ pub fn key() -> Option<String> {
 /// and not by whom, since a holder can pass a reference on. Only what this node saw counts: an object that another
 /// node has handed out through a share of this peer's does not take on that share's grant.
 ///
+/// For a [login](crate::Peer::log_in) it is the account.
 /// It is the same for everybody behind another tenant's folder. [`Access::path`](crate::Access::path) tells those apart,
 /// and [`Peer::revoke_under`](crate::Peer::revoke_under) knows whose shares a caller may revoke.
 pub fn grant() -> Option<GrantId> {
@@ -55,5 +56,5 @@ pub(in crate::durable) fn grant_among(gates: &Gates, host: PublicKey) -> Option<
     gates
         .tags()
         .filter(|gate| !gate.is_of_another_than(&host))
-        .find_map(|gate| GrantId::of_gate_tag(gate.spec().tag))
+        .find_map(|gate| GrantId::of_gate_tag(gate.lasting_tag()))
 }

@@ -42,6 +42,11 @@ impl Judged {
     pub fn is_closed(&self) -> bool {
         self.last_open.is_some()
     }
+
+    /// Nobody knows which logins were ended since a backup, and a user can log in again. So none is reopened.
+    pub fn is_closed_login(&self) -> bool {
+        self.is_closed() && self.is_login
+    }
 }
 
 /// A tenant's latest closing.

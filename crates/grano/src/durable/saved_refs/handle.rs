@@ -52,6 +52,9 @@ impl<T: ?Sized> Ref<T> {
     /// It is the running peer's, or outside any, the peer's that holds `this`. An argument of a shared call ends with
     /// that share, unless it is first made [`outright`](Self::outright).
     ///
+    /// One that came through a [login](Peer::log_in) outlasts that. Its host lists it as a share under the account,
+    /// until that share is revoked.
+    ///
     /// # Errors
     ///
     /// [`ErrorKind::Invalid`] if the host has not [allowed](crate::NodeBuilder::allow_saved_refs) it for that type, or

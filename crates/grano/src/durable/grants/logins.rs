@@ -1,0 +1,154 @@
+//! Logins: grants that end what was opened through them, and are never the parent of another.
+//!
+//! Whatever is saved through a login is saved under its account. So it must have been saved while the login lasted,
+//! and if it is a share, it must have a grant of its own by which to end it.
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use grano_ledger::Batch;
+use grano_vat::{Error, ErrorKind, Gates, Result};
+
+use super::quota::Place;
+use super::record::GrantRecord;
+use super::{Access, Grant, Parents, SavedAccess};
+use crate::durable::leadership::group::Tenant;
+use crate::durable::leadership::term::LeaderTerm;
+use crate::durable::records::ObjectName;
+use crate::tickets::{Secret, Ticket};
+use crate::{GrantId, Peer};
+
+/// The label of the share that is made when a reference is saved through a login.
+const SAVED_THROUGH_A_LOGIN: &str = "saved through a login";
+
+impl Peer {
+    /// Makes a *login*: a ticket that opens what the grant `account` does, for `lifetime` at most.
+    /// [Revoke](Self::revoke) it to log out. Check who the user is first, since this asks for no secret.
+    ///
+    /// Its end stops every reference that came out of it. But what she mints or saves through it is her account's.
+    /// So her shares outlast the login, and she can [revoke](Self::revoke_under) them, or this login, from her next.
+    /// All her logins end with the account, and have its roles. A restore that closes grants ends them for good.
+    ///
+    /// # Errors
+    ///
+    /// [`ErrorKind::Refused`] if the account has ended or is closed.
+    /// [`ErrorKind::Invalid`] if it is itself a login, or is for [first contact](crate::Mint::first_contact).
+    pub async fn log_in(&self, account: GrantId, lifetime: Duration) -> Result<Grant> {
+        let tenant = Tenant::of(self)?;
+        let services = tenant.services();
+        services.check_may_save()?;
+        let (term, parent) = (tenant.serving().await?, tenant.grant_key(account));
+        let unknown = || {
+            Error::refused(format_args!(
+                "this peer has no grant {account}: it has ended, or was never minted"
+            ))
+        };
+        let account = term.grant(parent)?.filter(|it| it.hidden.is_none()).ok_or_else(unknown)?.record;
+        if account.is_login || account.first_contact {
+            let why = "an account is an ordinary grant, which is neither a login nor for first contact";
+            return Err(Error::new(ErrorKind::Invalid, why));
+        }
+        tenant.gates_for_child(&term, parent).await?;
+
+        let secret = Secret::random();
+        let (id, proof) = secret.digest();
+        let end =
+            services.core.date().duration_since(UNIX_EPOCH).unwrap_or_default().saturating_add(lifetime);
+        let parents = Parents { local: vec![parent], remote: Vec::new() };
+        // It is in no quota, or somebody who had filled hers with re-shares could keep her from revoking them.
+        let record = GrantRecord {
+            expires: Some(end.as_millis().try_into().unwrap_or(u64::MAX)),
+            instance: account.instance,
+            label: account.label,
+            is_login: true,
+            ..GrantRecord::new(proof, account.object, term.stamp(), tenant.key, parents)
+        };
+        let mut batch = Batch::new();
+        tenant.add_grant(&term, id, &record.limited(account.limits.unwrap_or_default()), &mut batch)?;
+        let (writer, space) = (term.clone(), tenant.space);
+        services.finish(async move { writer.write_in_turn(space, batch).await }).await?;
+        Ok(Grant { id, ticket: Ticket::at(services.address(&term)?, tenant.key, secret) })
+    }
+}
+
+impl Access {
+    /// The label of the account whose [login](Peer::log_in) the call came through.
+    ///
+    /// It is `None` unless that is exactly one login, and the serving peer's own. Whoever she has handed a live
+    /// reference to calls through her login too, so use this to say who did something, and never to allow it.
+    pub fn user(&self) -> Option<String> {
+        self.own_login().map(|(_, user)| user)
+    }
+
+    /// That login's grant. [Revoke](Peer::revoke) it to log her out.
+    pub fn login(&self) -> Option<GrantId> {
+        self.own_login().map(|(id, _)| id)
+    }
+
+    fn own_login(&self) -> Option<(GrantId, String)> {
+        let gates = self.all_gates().ok()?;
+        let own = gates.tags().filter(|gate| gate.spec().host == Some(self.peer.key()));
+        let mut logins = own.filter_map(|gate| GrantId::of_gate_tag(gate.spec().tag).zip(gate.account()));
+        let (id, account) = logins.next().filter(|_| logins.next().is_none())?;
+        Some((id, account.label.clone()))
+    }
+}
+
+/// The grant that stands between an account and a reference that is saved through its login.
+pub(super) struct ListedShare {
+    pub id: GrantId,
+    pub place: Place,
+}
+
+impl Tenant {
+    fn add_grant(
+        &self,
+        term: &LeaderTerm,
+        id: GrantId,
+        record: &GrantRecord,
+        batch: &mut Batch,
+    ) -> Result<()> {
+        record.put(self.grant_key(id), batch);
+        record.index(self.grant_key(id), batch);
+        term.note_granting(self.key, batch)
+    }
+
+    /// Adds a grant under `access` that no ticket opens, and changes `access` to lead through that.
+    ///
+    /// A hidden grant cannot be revoked, so without this only the account's end would take the reference back. It stays
+    /// when the reference is dropped, as a ticket's grant would, since its re-shares may be in any ledger.
+    pub(super) async fn list_share(
+        &self,
+        term: &LeaderTerm,
+        access: &mut SavedAccess,
+        object: &ObjectName,
+        batch: &mut Batch,
+    ) -> Result<ListedShare> {
+        self.leave_stubs(term, &access.parents).await?;
+        let place = self.place(term, &access.parents, object).await?;
+        let (id, proof) = Secret::random().digest();
+        let parents = Parents { local: vec![self.grant_key(id)], remote: Vec::new() };
+        let parents = std::mem::replace(&mut access.parents, parents);
+        access.through = Some(id.gate_tag());
+        let record = GrantRecord {
+            label: SAVED_THROUGH_A_LOGIN.into(),
+            root: Some(place.root),
+            ..GrantRecord::new(proof, object.clone(), term.stamp(), self.key, parents)
+        };
+        self.add_grant(term, id, &record.limited(access.limits.clone()), batch)?;
+        Ok(ListedShare { id, place })
+    }
+
+    /// For a grant that has just been written. It is taken back if a login among `gates` ended first, since whoever
+    /// ended that may have listed the account's shares already.
+    pub(super) async fn keep_if_logged_in(
+        &self,
+        term: &Arc<LeaderTerm>,
+        id: GrantId,
+        gates: &Gates,
+    ) -> Result<()> {
+        let Some(ended) = gates.login_failure(self.services().core.now()) else { return Ok(()) };
+        self.revoke_one(term, id).await?;
+        Err(ended)
+    }
+}
