@@ -126,7 +126,9 @@ impl Cap {
             let account = pending.account.upgrade();
             drop((pending, section));
             let Account { vat, key, .. } = &*account?;
-            vat.upgrade()?.peer(key.as_ref()?)
+            // One that has come in a message is the whole node's until it settles.
+            let vat = vat.upgrade()?;
+            vat.peer(&key.unwrap_or(vat.key()))
         };
         // The promise may settle at any moment, and then has its end's.
         self.holding_peer().or_else(turn::peer).or_else(of_promise).or_else(|| self.holding_peer())

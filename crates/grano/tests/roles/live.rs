@@ -251,3 +251,17 @@ async fn a_trait_has_roles_too() -> Result<()> {
     assert_forbidden(door.unlock().await);
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reference_can_be_narrowed_as_soon_as_it_has_been_handed_over() -> Result<()> {
+    let network = Network::new();
+    let (_alice, folder, _) = folder(&network).await?;
+    // It is Dave's, and she has yet to reach him.
+    let child = folder.child(1).await?;
+    let narrowed = child.expires_in(MINUTE).narrow(Doc::VIEWER);
+    narrowed.read().await?;
+    assert_forbidden(narrowed.append("mine").await);
+    sleep(MINUTE).await;
+    assert_eq!(kind(narrowed.read().await), Some(ErrorKind::Revoked));
+    child.append("mine").await
+}
