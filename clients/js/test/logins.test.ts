@@ -19,6 +19,7 @@ declare const grano: typeof Grano;
 interface Doc {
   append(key: string, line: string): number;
   comment(key: string, text: string): number;
+  follow(after: 0): Grano.Stream<[position: string, line: string]>;
   invite(name: string, role: string): string;
   roles(): string[];
   unshare(grant: Uint8Array): boolean;
@@ -93,6 +94,7 @@ async function useLogins([acmeTicket, otherTicket]: readonly [string, string]) {
   const shared: { name: string; hers: Grano.Ref<Doc>; ticket: string }[] = [];
   for (const name of ['notes', 'plan']) {
     const hers = await first.get(name);
+    await hers.comment('first', 'Hello.');
     await inbox.put(name, grano.narrow(hers, 'commenter'));
     shared.push({ name, hers, ticket: await hers.invite('eve', 'commenter') });
   }
@@ -109,7 +111,9 @@ async function useLogins([acmeTicket, otherTicket]: readonly [string, string]) {
     ];
     const eve = (await owners.who()).find((it) => it.share.label === 'eve');
     const revoked = eve && (await next.get(name).unshare(eve.share.id));
+    const { value } = await grano.items(owners.follow(0)).next();
     table[name] = {
+      signed: value?.[1],
       outlasts,
       revokes: [revoked, await outcome(eves.comment('b', 'No.'))],
       stops: await outcome(hers.append('c', 'Late.')),
@@ -134,11 +138,12 @@ test('her shares outlast her login, her next one revokes them, and her open docu
     workspace.usersOf('acme', 0),
     workspace.usersOf('other', 1),
   ] as const);
-  const row = (roles: string) => ({
-    outlasts: ['1', '2'],
+  const row = (user: string, roles: string) => ({
+    signed: `${user}: Hello.`,
+    outlasts: ['2', '3'],
     revokes: [true, 'Revoked'],
     stops: 'Revoked',
     readOnly: [roles, 'Invalid'],
   });
-  assert.deepEqual(table, { notes: row('viewer'), plan: row('editor,viewer') });
+  assert.deepEqual(table, { notes: row('alice', 'viewer'), plan: row('A guest', 'editor,viewer') });
 });

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use grano_transport::route::Found;
-use grano_transport::{Address, NO_ADDRESS, Scope, Socket, Target};
+use grano_transport::{Address, NO_ADDRESS, NodeName, Scope, Socket, Target};
 use grano_vat::{Contact, LinkId, Time};
 
 use crate::seam::{Event, Place};
@@ -47,6 +47,7 @@ impl Places {
         let (mut addresses, mut problem, mut is_partial) = (Vec::new(), NO_ADDRESS.to_owned(), false);
         for hint in contact.hints.iter().take(MAX_ADDRESSES) {
             let (hint, label) = Target::read_hint(hint, contact.key);
+            let hint = &*if label.is_none() { NodeName::of(contact.key).add_to(hint) } else { hint.into() };
             let new = Lookup { asked: now, answer: None, links: BTreeSet::new() };
             let lookup = self.lookups.entry(hint.into()).or_insert(new);
             if !lookup.links.is_empty() {
@@ -65,12 +66,14 @@ impl Places {
         Found { addresses: if addresses.is_empty() { Err(problem) } else { Ok(addresses) }, is_partial }
     }
 
-    /// Returns the links for which the answer is news.
+    /// Returns the links for which the answer is news. One with no place would only have them dial the others again.
     pub fn resolved(&mut self, hint: &str, places: Result<Vec<Place>, String>) -> BTreeSet<LinkId> {
         let answer = Some(places.and_then(|places| self.admit(places)));
         let Some(lookup) = self.lookups.get_mut(hint) else { return BTreeSet::new() };
         let links = std::mem::take(&mut lookup.links);
-        if std::mem::replace(&mut lookup.answer, answer) == lookup.answer { BTreeSet::new() } else { links }
+        let is_news = std::mem::replace(&mut lookup.answer, answer) != lookup.answer;
+        let is_empty = matches!(&lookup.answer, Some(Ok(addresses)) if addresses.is_empty());
+        if is_news && !is_empty { links } else { BTreeSet::new() }
     }
 
     fn admit(&mut self, places: Vec<Place>) -> Result<Vec<SocketAddr>, String> {

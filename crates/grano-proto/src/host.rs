@@ -172,8 +172,6 @@ pub trait Host: Gatekeeper + Sized {
     /// The session's other peer must catch up for a stop or a move. Refuse one-way messages on its answers, or
     /// `on_any` promise of the session's own peer.
     fn refuse_promised_sends(&mut self, session: &Self::Session, until: Time, on_any: bool);
-    /// Whether a move wants no new one-way messages on promises, other nodes' included.
-    fn is_forcing_lull(&self) -> bool;
     /// Whether the session accepts no new one-way messages. The host refuses those that the endpoint would not see yet.
     fn set_shut(&mut self, session: &Self::Session, is_shut: bool);
 
@@ -225,7 +223,8 @@ pub trait Host: Gatekeeper + Sized {
     fn is_too_late_for(&self, object: &Self::Cap, may_overtake: bool) -> bool;
 
     /// For an import that follows, if its session is shut: a promise for it, once its host has moved or has stayed.
-    fn put_off(&mut self, import: &Self::Cap) -> Option<Described<Self>>;
+    /// The session of a `neighbour` is present if it is going to another peer of that host's node.
+    fn put_off(&mut self, import: &Self::Cap, neighbour: Option<&Self::Session>) -> Option<Described<Self>>;
 
     /// Whether this is such a promise, or a successor.
     fn awaits_move(promise: &Self::Cap) -> bool;
@@ -235,6 +234,11 @@ pub trait Host: Gatekeeper + Sized {
 
     /// Arranges to show the passes at the next home of the session's other peer, and so to resolve the successors.
     fn follow_move(&mut self, session: &Self::Session, address: Vec<u8>, lanes: Vec<MovedLane<Self>>);
+
+    /// Whether nothing on this node could take a caller's access away. Its host would go on pushing parts.
+    fn may_listen(caller: &Self::Caller) -> bool;
+    /// A part that has come ahead of a result. Returns whether its caller had given credit for it.
+    fn take_part(&mut self, caller: &Self::Caller, bytes: &[u8]) -> bool;
 
     /// A result. `declined` is present if the other side ran nothing that was piped on it.
     fn complete(
