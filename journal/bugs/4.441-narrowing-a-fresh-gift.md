@@ -1,4 +1,4 @@
-# 3.441: a reference cannot be narrowed just after it has arrived
+# 4.441: a reference cannot be narrowed just after it has arrived
 
 **Found by** a test of logins that fetched another node's document from a folder, and narrowed it at once. The narrowed reference was broken, with "this reference belongs to no peer yet: await it first", though it had been awaited. A page in Chromium met the same. That is a Share button's usual path.
 
