@@ -122,7 +122,7 @@ async fn a_reference_that_is_saved_through_a_login_is_listed_and_can_be_revoked_
         let mut office = Office::new(false, other).await?;
         let (login, first) = office.log_in(HOUR).await?;
         let daves = office.ring.ticket(DAVE, |it| it).await?;
-        office.ring.open(&daves).link(&both(&first).await?[index].narrow(Book::VIEWER), true).await?;
+        office.ring.open(&daves).link(both(&first).await?[index].narrow(Book::VIEWER), true).await?;
         office.carol.revoke(login.id()).await?;
         office.ring.stop_node(DAVE).await;
         office.ring.start_node(DAVE).await?;
@@ -303,7 +303,7 @@ async fn no_change_of_home_frees_a_reference_of_its_login_or_loses_a_share() -> 
         let (next, daves) = (office.log_in(HOUR).await?.0, office.ring.ticket(DAVE, |it| it).await?);
         let books = both(&first).await?;
         let shares = [books[0].share(Book::VIEWER).await?, books[1].share(Book::VIEWER).await?];
-        office.ring.open(&daves).link(&first.narrow(Book::VIEWER), true).await?;
+        office.ring.open(&daves).link(first.narrow(Book::VIEWER), true).await?;
         office.carol.revoke(ended.id()).await?;
 
         let ring = &mut office.ring;
@@ -345,7 +345,7 @@ async fn a_restore_brings_back_her_shares_and_no_login() -> Result<()> {
     let mut office = Office::new(false, Other::Remote).await?;
     let (login, first) = office.log_in(HOUR).await?;
     let (share, daves) = (first.share(Book::VIEWER).await?, office.ring.book(DAVE).await?);
-    daves.link(&first.narrow(Book::VIEWER), true).await?;
+    daves.link(first.narrow(Book::VIEWER), true).await?;
     let backup = office.carol.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat();
     office.carol.revoke(login.id()).await?;
     office.carol = office.ring.restore_carol(&backup).await?;
