@@ -45,8 +45,6 @@ impl Gate {
             && expires.is_none()
             && self.limit().is_none()
             && !self.is_held()
-            // A pass would name its account, and the reference would then outlast it.
-            && self.account().is_none()
             && (*tag != 0 || is_plain)
     }
 }

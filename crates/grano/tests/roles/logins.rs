@@ -320,6 +320,18 @@ async fn no_change_of_home_frees_a_reference_of_its_login_or_loses_a_share() -> 
             }
         }
         sleep(MINUTE).await;
+        if !matches!(change, Change::Crash) {
+            for followed in [&first, &books[0]] {
+                assert_eq!(
+                    followed.user().await?,
+                    (Some("alice".into()), Some(office.account)),
+                    "{change:?}"
+                );
+            }
+        }
+        if let (Change::Restart | Change::Drain, Other::Neighbour) = (change, other) {
+            books[1].read().await?;
+        }
         let again = ring.open(login.ticket());
         assert_eq!(again.user().await?, (Some("alice".into()), Some(office.account)), "{change:?}");
         assert_ended(ring.open(ended.ticket()).read().await);
@@ -338,6 +350,21 @@ async fn no_change_of_home_frees_a_reference_of_its_login_or_loses_a_share() -> 
         }
     }
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_neighbours_book_outlasts_no_login_by_moving_away_from_it() -> Result<()> {
+    let office = Office::new(true, Other::Neighbour).await?;
+    let (ring, (_, first)) = (&office.ring, office.log_in(HOUR).await?);
+    let book = first.linked().await?;
+    book.read().await?;
+    ring.node(CAROL).move_peer(&office.other, ring.node(2).key()).await?;
+    sleep(MINUTE / 6).await;
+    let fresh = first.linked().await?;
+    let share = fresh.share(Book::VIEWER).await?;
+    assert!(first.log_out().await?);
+    assert!(book.read().await.is_err() && fresh.read().await.is_err());
+    assert_views(&ring.open(&share)).await
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use grano_ledger::Batch;
-use grano_vat::{Error, ErrorKind, Gates, Result};
+use grano_vat::{Error, ErrorKind, Gate, Gates, Result};
 
 use super::quota::Place;
 use super::record::GrantRecord;
 use super::{Access, Grant, Parents, SavedAccess};
 use crate::durable::leadership::group::Tenant;
-use crate::durable::leadership::term::LeaderTerm;
+use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::records::ObjectName;
 use crate::tickets::{Secret, Ticket};
 use crate::{GrantId, Peer};
@@ -111,6 +111,18 @@ impl Tenant {
         record.put(self.grant_key(id), batch);
         record.index(self.grant_key(id), batch);
         term.note_granting(self.key, batch)
+    }
+
+    /// For a live reference that follows a move. It must still end with its logins, so this names them too.
+    /// It fails for a login of another ledger, whose voucher is only its account's.
+    pub fn access_with_logins(&self, term: &LeaderTerm, gates: &Gates) -> Result<SavedAccess> {
+        let mut access = self.access_as_vouched(term, gates)?;
+        for login in gates.iter().filter(|gate| gate.is_login()) {
+            access.parents.local.push(term.gates.grant_of(login).ok_or_else(moved)?);
+        }
+        let is_through = |gate: &&Arc<Gate>| Some(gate.lasting_tag()) == access.through;
+        access.through = gates.tags().find(is_through).map(|gate| gate.spec().tag);
+        Ok(access)
     }
 
     /// Adds a grant under `access` that no ticket opens, and changes `access` to lead through that.

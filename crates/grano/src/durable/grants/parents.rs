@@ -17,7 +17,9 @@ use crate::durable::records;
 const MAX_ANCESTORS: usize = 1000;
 const _: () = assert!(MAX_ANCESTORS + 16 <= MAX_GATES);
 
-/// The grants that some gates stand for, except those that are known to be another's ancestors. None is a login.
+/// The grants that some gates stand for, except those that are known to be another's ancestors.
+///
+/// Only in a pass may one be a login.
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(in crate::durable) struct Parents {
     pub local: Vec<GrantKey>,

@@ -164,7 +164,7 @@ impl Tenant {
             let name = |gates: &Gates| {
                 let access = || {
                     let (grants, roles) = gates.without_roles()?;
-                    Ok((self.access_as_vouched(term, &grants)?, roles))
+                    Ok((self.access_with_logins(term, &grants)?, roles))
                 };
                 let access: &Result<Access> = named.entry(gates.clone()).or_insert_with(access);
                 let access = access.clone()?;
