@@ -49,7 +49,7 @@ The aim was to keep a share in half of the time that 0.5.0 took, where it had to
 
 ## What stands in the way
 
-Keeping a share is still three writes in a row: the holder's row, the host's grant, and the folder. Those are about 70% of its time. The row comes first so that no crash leaves a grant that nobody will release. Half would need one of the three to overlap another, or the row to go in the folder's save, and then a host that asks after grants whose holders never recorded them.
+Keeping a share is still three writes in a row: the holder's row, the host's grant, and the folder. Three of the writes above come to about 70% of its time. The row comes first so that no crash leaves a grant that nobody will release. Half would need one of the three to overlap another, or the row to go in the folder's save, and then a host that asks after grants whose holders never recorded them.
 
 An alarm, and a listener that a method saves, are kept under the account with no grant of their own. A stolen login can leave those behind, and only the application can list them.
 
