@@ -33,6 +33,7 @@ So 0.44 of the 0.5 ms is gone before any other work, unless writes wait some 30 
 A fixed 16 ms was not built, since a ledger with 30 writes a second would then delay two in five of them and save little.
 
 With saves that much later, a relay's one-way message was refused during a move in `each_in_a_chain_of_shares_writes_after_his_giver`, every time. That was not traced, and it passes since [a move needs no lull](moving-without-a-lull.md).
+It does not pass narrowly: 116 variants, with syncs of 1 to 60 ms and stalls of up to 4.5 s, had no error. The chain is refused only if its tenant stays behind (4.242), and then loses nothing that was accepted.
 
 **No task for a mint or a revocation.** The ledger keeps a mint's places until it commits. A revocation gets a task only if its caller gives up.
 
