@@ -17,7 +17,7 @@ A summary has a fixed size, apart from one row for each method. A search says "t
 ## Restarting
 
 A node hands its tenants over and then calls `exec`, by the name that it was started with. `current_exe` would give the old file after a link has been switched. Exiting for a supervisor to restart it would need one, and the systemd unit restarts only failures.
-It first runs the new program's `id`, so a missing library or an unknown key stops the roll with the node still serving.
+It first runs the new program's [`node --check`](bugs/2.481-restart-into-a-bad-file.md), so a missing library or an unknown key stops the roll with the node still serving.
 
 A request names the run that is to end, so a repeat does nothing. "Stop at any trouble" would never finish in a fleet that always has a node down. So trouble that was there before leaves out that node and its four partners, and only trouble that the restart causes stops it.
 

@@ -13,6 +13,7 @@ A task posts them once a second, as OTLP's JSON. With no collector, a message pa
 
 **Who begins a trace.** Only a Rust caller can set a context, so a node also begins one each second, at the first message that has none. That favours no method over time, but may begin in the middle of a request.
 
-**Checked** by a test with three node processes and a collector of its own. The bodies from another such run were decoded by OpenTelemetry's `opentelemetry-proto` crate, with the right ids, parents, kinds and times. No real collector was at hand.
+**Checked** by a test with three node processes and a collector of its own. The bodies from another such run were decoded by OpenTelemetry's `opentelemetry-proto` crate, with the right ids, parents, kinds and times.
+`otel-tui` 0.7.1 from conda-forge, which is built on the OpenTelemetry Collector's receiver, showed `Bot.archive` with `Document.read` and `Share.put` below it, from three node processes. That channel's Jaeger is 1.31, from before it took OTLP.
 
 **Limits.** Receivers that take only protobuf need a collector in between. Clients export no spans, so a share's trace has its nodes' part only. A chain of calls that never ends stays in its trace, and only the bound of 4,096 spans a second limits that.

@@ -105,7 +105,10 @@ impl App {
         mut self,
         apply: impl FnOnce(S) -> Fallible<()> + Send + Sync + 'static,
     ) -> Self {
-        let earlier = self.hooks.settings.replace(Box::new(|table| apply(table.try_into()?)));
+        let earlier = self.hooks.settings.replace(crate::hooks::Settings {
+            fit: |table| Ok(table.try_into::<S>().map(drop)?),
+            apply: Box::new(|table| apply(table.try_into()?)),
+        });
         self.change(|_| earlier.map_or(Ok(()), |_| Err("a program has only one type of `settings`".into())))
     }
 

@@ -105,6 +105,9 @@ pub(crate) enum Command {
         /// Stop when standard input closes
         #[arg(long, hide = true)]
         supervised: bool,
+        /// Only check the node's files, and start nothing. The node may be running
+        #[arg(long)]
+        check: bool,
     },
     /// Run several nodes on this machine
     #[command(subcommand)]

@@ -10,8 +10,14 @@ use tokio::task::JoinSet;
 use crate::config::NodeConfig;
 use crate::failure::{Exit, Failure, Outcome};
 
-type Settings = Box<dyn FnOnce(toml::Table) -> Fallible<()> + Send + Sync>;
+type Apply = Box<dyn FnOnce(toml::Table) -> Fallible<()> + Send + Sync>;
 type Work = Box<dyn Fn(Node) -> BoxFuture<'static, Fallible<()>> + Send + Sync>;
+
+pub(crate) struct Settings {
+    /// Whether a table is of their type. Unlike `apply`, it can run beside a live node.
+    pub fit: fn(toml::Table) -> Fallible<()>,
+    pub apply: Apply,
+}
 
 #[derive(Default)]
 pub(crate) struct Hooks {
@@ -22,8 +28,14 @@ pub(crate) struct Hooks {
 
 impl Hooks {
     pub(crate) fn apply_settings(&mut self, config: &NodeConfig) -> Outcome {
-        match self.settings.take() {
-            Some(apply) => apply(config.app.clone()).map_err(|problem| config.wrong_for_app(problem)),
+        self.check_settings(config)?;
+        let applied = self.settings.take().map_or(Ok(()), |it| (it.apply)(config.app.clone()));
+        applied.map_err(|problem| config.wrong_for_app(problem))
+    }
+
+    pub(crate) fn check_settings(&self, config: &NodeConfig) -> Outcome {
+        match &self.settings {
+            Some(it) => (it.fit)(config.app.clone()).map_err(|problem| config.wrong_for_app(problem)),
             None if config.app.is_empty() => Ok(()),
             None => Err(config.wrong_for_app("this program has no settings of its own")),
         }

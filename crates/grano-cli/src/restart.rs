@@ -18,10 +18,10 @@ fn program() -> Command {
     Command::new(std::env::args_os().next().unwrap_or_default())
 }
 
-/// Whether the program runs, and can read the node's configuration and key.
+/// Whether the program runs, and accepts the node's files.
 pub(crate) async fn try_program(config: &NodeConfig) -> Outcome {
     let mut trial = tokio::process::Command::from(program());
-    trial.arg("id").arg("--config").arg(&config.path).stdin(Stdio::null());
+    trial.args(["node", "--check", "--config"]).arg(&config.path).stdin(Stdio::null());
     let why = match trial.output().await {
         Ok(output) if output.status.success() => return Ok(()),
         Ok(output) => format!("{}, {}", output.status, String::from_utf8_lossy(&output.stderr).trim()),

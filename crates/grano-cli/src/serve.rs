@@ -101,6 +101,16 @@ pub(crate) async fn run(
     Ok(())
 }
 
+/// Reads each file that a start reads, apart from the data. It changes nothing and binds no port.
+pub(crate) fn check(config: &NodeConfig, hooks: &Hooks) -> Outcome {
+    log_level(config)?;
+    hooks.check_settings(config)?;
+    config.check_against(secrets::read_key(&config.key_file)?.public())?;
+    grano::internals::Relays::advertise(&config.relay_tickets()?, &mut config.hints())?;
+    config.fleet_if_present()?;
+    check_admin_file(config)
+}
+
 struct Started {
     host: Arc<Host>,
     key: SecretKey,
@@ -338,6 +348,10 @@ fn check_the_rest_can_start(config: &NodeConfig) -> Outcome {
     ocapn
         .try_for_each(|address| bind(address.to_string()))
         .map_err(|error| config.cannot_speak_ocapn(&error))?;
+    check_admin_file(config)
+}
+
+fn check_admin_file(config: &NodeConfig) -> Outcome {
     if config.admin_file.exists() {
         admin::AdminCapability::read(&config.admin_file).map(drop)
     } else {

@@ -114,7 +114,7 @@ pub(super) async fn restart(
 }
 
 fn going_on(began: Instant) -> String {
-    let minutes = began.elapsed().as_secs().div_ceil(60);
+    let minutes = began.elapsed().as_secs() / 60 + 1;
     format!(
         "To go on, repeat the command with --older-than the time since this one began, which is now under {minutes}m"
     )
@@ -180,16 +180,23 @@ impl Roller<'_> {
                     short(stranger)
                 )));
             }
-            let Some((other, why)) = nodes.iter().find_map(|it| Some((it, it.trouble()?))) else {
-                return Ok(None);
-            };
-            if Instant::now() >= end || nodes.iter().any(|it| it.summary.is_none()) {
-                let who = if other.key == node.key {
-                    "it".to_owned()
-                } else {
-                    format!("it shares a ledger with {}, which", short(&other.key))
-                };
-                return Ok(Some(format!("{who} is not ready: {why}")));
+            let not_ready = nodes.iter().find_map(|other| {
+                let why = other.trouble()?;
+                Some(match other.key == node.key {
+                    true => format!("it is not ready: {why}"),
+                    false => {
+                        format!("it shares a ledger with {}, which is not ready: {why}", short(&other.key))
+                    }
+                })
+            });
+            // One that has forgotten a ledger, or is cut off from it, may take itself for ready.
+            let behind = nodes.iter().find_map(|leader| {
+                let absent = leader.summary.as_ref()?.absent.iter().find(|key| keys.contains(key))?;
+                Some(format!("{} lacks the writes of {}", short(absent), short(&leader.key)))
+            });
+            let why = not_ready.or(behind);
+            if why.is_none() || Instant::now() >= end || nodes.iter().any(|it| it.summary.is_none()) {
+                return Ok(why);
             }
             tokio::time::sleep(LOOK_AGAIN).await;
         }

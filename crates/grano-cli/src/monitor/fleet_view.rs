@@ -92,9 +92,8 @@ fn state(node: &NodeReport, usual_list: Option<&str>) -> Option<String> {
     match &node.summary {
         None => Some(format!("NO ANSWER: {why}")),
         Some(it) if it.trouble.is_some() => Some(format!("NOT READY: {why}")),
-        Some(it) => {
-            (Some(&*it.fleet) != usual_list).then(|| "ready, but its list of the fleet differs".to_owned())
-        }
+        Some(it) if Some(&*it.fleet) != usual_list => Some("ready, but its list of the fleet differs".into()),
+        Some(it) => it.absent.first().map(|key| format!("ready, but {} lacks its writes", short(key))),
     }
 }
 

@@ -20,6 +20,8 @@ pub(crate) struct Summary {
     pub fleet: String,
     /// The other members of its ledgers.
     pub partners: Vec<String>,
+    /// Those of them that have no current copy of a ledger that it leads. Such a node may take itself for ready.
+    pub absent: Vec<String>,
     pub tenants: u64,
     pub links: u64,
     pub inbox_messages: u64,
@@ -53,6 +55,8 @@ impl Monitor {
         let ledgers = Vec::from_iter(node.ledger_status().into_iter().filter(|ledger| ledger.is_member));
         let members = ledgers.iter().flat_map(|ledger| &ledger.members).map(|member| member.key);
         let partners = std::collections::BTreeSet::from_iter(members.filter(|key| *key != node.key()));
+        let absent = ledgers.iter().flat_map(|ledger| &ledger.absent).filter(|key| partners.contains(key));
+        let absent = std::collections::BTreeSet::from_iter(absent);
         Summary {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             run: self.run.clone(),
@@ -60,6 +64,7 @@ impl Monitor {
             trouble: self.trouble(),
             fleet: format!("{:032x}", node.fleet().fingerprint()),
             partners: partners.iter().map(ToString::to_string).collect(),
+            absent: absent.iter().map(ToString::to_string).collect(),
             tenants: tenants.len() as u64,
             links: stats.links as u64,
             inbox_messages: tenants.iter().map(|peer| tenant(peer).inbox_messages).sum(),

@@ -32,6 +32,8 @@ fn a_keeper_that_refuses_the_ledger_is_counted_as_unreachable() {
     let mut site = Site::running(3);
     site.stop(1, Signal::TERM);
     site.set(1, "keeps_for", &format!("[\"{}\"]", id(&site, 2)));
+    // It would agree again for a node of its fleet.
+    site.sh(&format!("sed -i /{}/d node1/fleet.toml", &id(&site, 0)[..64]));
     site.start(1);
     site.await_ready(1);
     site.await_ready(0);

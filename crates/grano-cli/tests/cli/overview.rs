@@ -80,7 +80,7 @@ fn a_search_does_not_say_that_there_is_none_while_a_ledger_is_silent() {
 fn a_restart_rolls_a_new_program_out_and_loses_no_write() {
     let mut site = Site::running(6);
     start_by_link(&mut site, 2);
-    install(&site, 2, "echo $1 >> commands");
+    install(&site, 2, "echo $1 $2 >> commands");
     site.furnish("node0", "a", "document", "a");
     site.furnish("node4", "b", "document", "b");
     let (writers, before) = (["a", "b"].map(|name| Writer::start(&site, name)), runs(&site));
@@ -88,7 +88,7 @@ fn a_restart_rolls_a_new_program_out_and_loses_no_write() {
     let done = site.run("fleet restart --at-once 2 --json").json();
     assert_eq!((&done["restarted"][5], &done["left_out"]), (&json!(key(&site, 0)), &json!([])));
     assert!(runs(&site).iter().zip(&before).all(|(now, before)| now.is_string() && now != before));
-    assert_eq!(site.read("commands"), "id\nnode\n");
+    assert_eq!(site.read("commands"), "node --check\nnode --supervised\n");
     for (writer, name) in writers.into_iter().zip(["a", "b"]) {
         writer.check(&site, &format!("call {name}.ticket read"));
     }
@@ -104,9 +104,43 @@ fn a_restart_stops_at_a_program_that_does_not_start() {
     site.run("fleet restart").fails(1, "it lacks a library");
     assert_eq!(runs(&site), before);
 
-    install(&site, 1, "[ $1 = id ] || exit 1");
+    install(&site, 1, "[ $2 = --check ] || exit 1");
     site.run("fleet restart --patience 10s").fails(1, "stopped after 0 nodes, with 2 untouched");
     assert_eq!(runs(&site), [before[0].clone(), Value::Null, before[2].clone()]);
+}
+
+#[test]
+fn a_node_goes_on_running_if_one_of_its_files_would_keep_it_from_starting() {
+    let site = Site::running(3);
+    let (before, restart) = (runs(&site), format!("fleet restart {} --patience 10s", site.address(1)));
+    for (file, spoil, why) in [
+        ("grano.toml", "echo app.colour = 1 >>", "no settings of its own"),
+        ("fleet.toml", "echo 'seeds = [' >", "fleet.toml"),
+        ("admin.cap", "chmod 644", "admin.cap"),
+    ] {
+        site.sh(&format!("cp -p node1/{file} sound && {spoil} node1/{file}"));
+        assert!(site.run(&restart).fails(1, "it goes on running").contains(why));
+        site.run("-c node1 node --check").fails(78, why);
+        site.sh(&format!("mv sound node1/{file}"));
+        assert_eq!(runs(&site), before);
+    }
+    site.run("-c node1 node --check").text();
+}
+
+#[test]
+fn a_keeper_that_is_ready_without_a_ledger_is_named_and_stops_the_restart_of_the_others() {
+    let mut site = Site::running(3);
+    let (home, keeper) = (key(&site, 1), key(&site, 2));
+    site.stop(2, Signal::TERM);
+    site.sh(&format!("sed -i /{home}/d node2/fleet.toml"));
+    site.set(2, "keeps_for", &format!("[{:?}]", site.run("id").text().trim()));
+    site.start(2);
+    (0..3).for_each(|node| site.await_ready(node));
+    let before = runs(&site);
+    site.run(&format!("fleet restart {home}"))
+        .fails(1, &format!("{} lacks the writes of {}", &keeper[..12], &home[..12]));
+    assert_eq!(runs(&site), before);
+    assert!(site.run("fleet status").text().contains(&format!("ready, but {} lacks", &keeper[..12])));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Changes to the fleet that meet each other, or that a node misses.
 
 use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use crate::census::{fleet, key};
 use crate::site::{Site, eventually};
@@ -23,6 +24,24 @@ fn a_new_nodes_keeper_retires_only_once_it_is_replaced_and_the_command_can_be_re
     site.start(2);
     eventually("it runs", || site.run("-c node2 status").code == 0);
     site.run(&retire).text();
+}
+
+#[test]
+fn both_keepers_of_a_node_retire_at_once() {
+    let mut site = Site::running(6);
+    let [first, heir, second, new] = [0, 1, 3, 6].map(|node| site.address(node));
+    site.run(&format!("fleet add node6 -a {new} --keeper {first} --keeper {second}")).text();
+    site.set(6, "metrics", &format!("{:?}", site.metrics_address(6)));
+    site.set(6, "threads", "2");
+    site.start(6);
+    (0..7).for_each(|node| site.await_ready(node));
+    // Each proposes the same node for its place.
+    let retire =
+        |node| site.run(&format!("-c node{node} fleet retire {} --to {heir}", key(&site, node))).text();
+    std::thread::scope(|scope| [0, 3].into_iter().for_each(|node| _ = scope.spawn(move || retire(node))));
+    let config = site.read("node6/grano.toml");
+    assert!(config.contains(&heir) && !config.contains(&first) && !config.contains(&second), "{config}");
+    site.await_ready(6);
 }
 
 #[test]
@@ -58,12 +77,44 @@ fn a_spare_that_is_rebuilt_from_an_old_folder_agrees_again() {
 }
 
 #[test]
+fn a_keeper_that_is_rebuilt_from_an_old_folder_gets_its_ledger_again() {
+    let mut site = Site::running(4);
+    let (safe_copy, [first, second, new]) =
+        (site.read("node3/grano.toml"), [2, 3, 4].map(|it| site.address(it)));
+    site.run(&format!("fleet add node4 -a {new} --keeper {first} --keeper {second}")).text();
+    site.set(4, "metrics", &format!("{:?}", site.metrics_address(4)));
+    site.set(4, "threads", "2");
+    site.start(4);
+    (0..5).for_each(|node| site.await_ready(node));
+    site.furnish("node4", "carol", "document", "plan");
+    for (line, loses_data) in [("first", false), ("second", true)] {
+        site.stop(3, Signal::KILL);
+        site.run(&format!("call plan.ticket append {line}")).text();
+        std::fs::write(site.path("node3/grano.toml"), &safe_copy).unwrap();
+        if loses_data {
+            site.sh("rm -r node3/data node3/admin.*");
+        }
+        site.start(3);
+        eventually("it agrees again", || site.read("node3/grano.toml").contains(&new));
+        eventually("all have every write", || {
+            let nodes = site.run("fleet status --json").json();
+            let is_whole =
+                |it: &Value| it["summary"]["absent"] == json!([]) && it["summary"]["trouble"].is_null();
+            nodes.as_array().unwrap().iter().all(is_whole)
+        });
+    }
+    // The other keeper cannot serve without it.
+    site.stop(4, Signal::KILL);
+    assert_eq!(site.run("call plan.ticket read").text().trim(), "first\nsecond");
+}
+
+#[test]
 fn a_node_that_was_down_hears_of_a_retirement() {
     let mut site = fleet(3, false);
     let leaving = key(&site, 0);
     site.stop(1, Signal::INT);
     let retired = site.run(&format!("fleet retire {leaving} --json")).json();
-    assert_eq!(retired["silent"], serde_json::json!([key(&site, 1)]));
+    assert_eq!(retired["silent"], json!([key(&site, 1)]));
     site.stop(0, Signal::KILL);
     site.start(1);
     eventually("it has heard", || !site.read("node1/fleet.toml").contains(&leaving));
@@ -74,7 +125,7 @@ fn a_node_hears_of_a_retirement_that_the_one_which_added_it_had_missed() {
     let mut site = fleet(4, false);
     let leaving = key(&site, 0);
     site.stop(1, Signal::INT);
-    site.run(&format!("fleet retire {leaving}")).text();
+    assert_eq!(site.run(&format!("fleet retire {leaving} --json")).json()["silent"], json!([key(&site, 1)]));
     site.stop(0, Signal::KILL);
     // Nobody is there to tell node 1.
     [2, 3].into_iter().for_each(|node| site.stop(node, Signal::INT));

@@ -22,8 +22,8 @@ const ASKED_AT_ONCE: usize = 64;
 /// A node that is slower to take a newcomer catches up by itself.
 const FOR_JOINING: Duration = Duration::from_secs(5);
 const ASK_AGAIN: Duration = Duration::from_secs(1);
-/// A spare may have been rebuilt from a folder that is older than its agreement.
-const REMIND_SPARE: Duration = Duration::from_secs(10);
+/// A spare or a keeper may have been rebuilt from a folder that is older than its agreement.
+const REMIND: Duration = Duration::from_secs(10);
 
 /// A new value for one of a node's settings. See [`NodeBuilder::on_fleet_change`](crate::NodeBuilder::on_fleet_change).
 #[derive(Clone, Debug)]
@@ -155,23 +155,46 @@ pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>, spares: Vec<
         let is_spare = spares.contains(&keeper);
         while is_spare || services.ledger.status()[0].members.len() < 2 {
             match groups.ask_to_keep(&keeper).await {
-                Ok(()) if is_spare => sleep(REMIND_SPARE).await,
+                Ok(()) if is_spare => sleep(REMIND).await,
                 Ok(()) => break,
                 Err(_) => sleep(ASK_AGAIN).await,
             }
         }
     };
     let enlisting = services.ledger.keepers().into_iter().map(contact).chain(spares.clone()).map(&enlist);
-    tokio::join!(join_all(enlisting), news::keep_up(&groups));
+    tokio::join!(join_all(enlisting), remind_keepers(&groups), news::keep_up(&groups));
+}
+
+/// Asks each keeper that has no current copy to keep this node's ledger. It never returns.
+async fn remind_keepers(groups: &Arc<Groups>) {
+    let (services, mut fleet) = (&groups.own.services, groups.own.services.directory.fleet.subscribe());
+    loop {
+        drop(fleet.wait_for(|fleet| services.recorder.is_some() && fleet.has(services.key)).await);
+        sleep(REMIND).await;
+        // A retired node's keepers have let its ledger go.
+        if groups.own.leased().is_none() || groups.own.has_retired().unwrap_or(true) {
+            continue;
+        }
+        let absent = services.ledger.status().swap_remove(0).absent;
+        let mut keepers = services.keepers();
+        keepers.retain(|it| absent.contains(&MemberId(it.key.0)) && services.fleet_node(it.key).is_ok());
+        join_all(keepers.iter().map(|keeper| groups.ask_to_keep(keeper))).await;
+    }
 }
 
 /// If `leaving` is one of this node's keepers, puts the first of `heirs` that agrees in its place.
 pub(super) async fn relieve(groups: &Arc<Groups>, leaving: PublicKey, heirs: Vec<PublicKey>) -> Result<()> {
     let services = &groups.own.services;
-    let keepers = services.keepers();
-    if keepers.iter().all(|keeper| keeper.key != leaving) {
+    let is_keeper = || services.keepers().iter().any(|keeper| keeper.key == leaving);
+    // Any other node's retirement must not wait behind a replacement.
+    if !is_keeper() {
         return Ok(());
     }
+    let _one_at_a_time = services.relieving.lock().await;
+    if !is_keeper() {
+        return Ok(());
+    }
+    let keepers = services.keepers();
     // Finds out now whether the change can be saved.
     services.record(FleetChange::Keepers(keepers.clone())).await?;
     let mut failure = Error::failed("no other node is left to keep its ledger, so add one first");
