@@ -136,11 +136,13 @@ fn a_keeper_that_is_ready_without_a_ledger_is_named_and_stops_the_restart_of_the
     site.set(2, "keeps_for", &format!("[{:?}]", site.run("id").text().trim()));
     site.start(2);
     (0..3).for_each(|node| site.await_ready(node));
+    eventually("its home misses it", || {
+        site.run("fleet status").text().contains(&format!("ready, but {} lacks", &keeper[..12]))
+    });
     let before = runs(&site);
     site.run(&format!("fleet restart {home}"))
         .fails(1, &format!("{} lacks the writes of {}", &keeper[..12], &home[..12]));
     assert_eq!(runs(&site), before);
-    assert!(site.run("fleet status").text().contains(&format!("ready, but {} lacks", &keeper[..12])));
 }
 
 #[test]
