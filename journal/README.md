@@ -29,6 +29,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Revoking a share ends the sharing](membranes.md), except for its forwarders
 - [The host checks the sharer's gate](held-gates.md)
 - [A role or an expiry is a gate that goes by value](roles.md)
+- [A login is a gate that is saved as its account](logins.md)
 - [Every later holder checks a guard](inherited-guards.md)
 - [A facet's forward is its caller's message](forwards.md)
 - [A lost forward breaks its sender's reference](lost-forwards.md)
@@ -146,6 +147,8 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Keeping computing methods to `threads`](computing-methods.md)
 - [One rule for output](output-rule.md)
 - [One tick for a busy node](busy-tick.md)
+- [A loaded node takes longer steps](stride.md)
+- [A hot object, and a heavy link](hot-objects.md)
 - [Spinning in a quick conversation](spinning.md)
 - [What the protocol's tables and frames cost](rows-and-records.md)
 - [What a send, a turn and a reply cost in the vat](replies-and-sends.md)
