@@ -138,14 +138,15 @@ impl Peer {
         if !self.is_stalled() {
             return None;
         }
+        // Before the queue is locked, since this may run work that was put off.
+        let (promise, resolver) = Cap::promise();
+        resolver.belong_to(self);
         let (identity, mut stalled) = (cap.identity(), self.stalled.lock());
         let may_follow =
             |it: grano_wire::Identity| !cap.guard_gates().is_empty() || stalled.objects.contains(&it.object);
         if !self.is_stalled() || !identity.is_none_or(may_follow) {
             return None;
         }
-        let (promise, resolver) = Cap::promise();
-        resolver.belong_to(self);
         stalled.steps.push_back(Step::Pass(resolver, cap.clone()));
         Some(promise)
     }
