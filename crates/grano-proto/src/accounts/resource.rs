@@ -120,7 +120,7 @@ impl Resource {
             Questions | Answers => (Kind::Calls, 256),
             Sessions => (Kind::Calls, 448),
             Promises => (Kind::Calls, 640),
-            RunningMethods => (Kind::Calls, 640),
+            RunningMethods => (Kind::Calls, 704),
             LinkRows => (Kind::Calls, 1),
             LinkGates => (Kind::Gates, 1),
             InboxBytes | RunningBytes | LinkBytes => (Kind::Messages, 1),
