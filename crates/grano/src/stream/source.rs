@@ -173,7 +173,11 @@ fn write_next<T: Data>(
     context: &mut Context<'_>,
 ) -> Poll<Option<Result<()>>> {
     let write = |item| {
-        Writer::for_call(batch).deeper(true, |to| T::write(&item, to)).map_err(data::Fault::not_encoded)
+        Writer::for_call(batch).deeper(true, |to| T::write(&item, to)).map_err(data::Fault::not_encoded)?;
+        // The reply would fail as a whole, with the items before this one.
+        batch
+            .check_size()
+            .map_err(|why| Error::failed(format_args!("an item cannot be sent: {}", why.message())))
     };
     let next = || items.poll_next_unpin(context).map(|item| Some(item?.and_then(write)));
     catch_unwind(AssertUnwindSafe(next))

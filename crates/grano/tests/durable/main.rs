@@ -36,6 +36,7 @@ mod paused;
 mod payments;
 mod peers;
 mod posts;
+mod pushed;
 mod rehoming;
 mod resolutions;
 mod restores;
