@@ -9,6 +9,7 @@ mod loans;
 mod node;
 mod notes;
 mod order;
+mod parts;
 mod prices;
 mod promises;
 mod script;
@@ -123,13 +124,13 @@ fn any_frames_leave_a_node_whole() {
         assert!(!HAS_PANICKED.load(SeqCst), "a job panicked");
     }
     // A node says that it is behind or full only under a long queue, and its beacons come from a transport.
-    // It stops its senders only in a drain, and recalls only what it has sent through a guard. This one has no streams.
+    // It stops its senders only in a drain, and recalls only what it has sent through a guard.
     let missed = |kind: &&&str| {
         !reach.taken.contains(*kind)
             || !reach.heard.contains(*kind)
                 && ![
                     "Behind", "Pace", "Waiting", "Beacon", "Shut", "ShutLane", "Gave", "Suspend", "ShutGate",
-                    "Recall", "Warrant", "Moved", "Slow", "Listen", "Part",
+                    "Recall", "Warrant", "Moved", "Slow",
                 ]
                 .contains(kind)
     };

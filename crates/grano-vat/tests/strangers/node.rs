@@ -45,7 +45,7 @@ pub struct Kept {
     /// The arguments of each `note`, in the order of delivery.
     pub notes: Vec<u8>,
     pub references: Vec<Cap>,
-    unanswered: Vec<Responder>,
+    pub unanswered: Vec<Responder>,
     unresolved: Vec<Resolver>,
     pub gates: Vec<Arc<Gate>>,
     pauses: Vec<Pause>,
@@ -120,6 +120,7 @@ impl Servant for Thing {
             }
             "answer" => {
                 let waiting = kept().unanswered.pop();
+                waiting.iter().for_each(|it| _ = it.push(b"\x90"));
                 waiting.unwrap_or_default().reply(Ok(Payload::of_cap(given.clone())));
                 given
             }
@@ -156,6 +157,7 @@ impl Servant for Thing {
             "hesitate" => {
                 let (promise, calls) =
                     turn::with_options(Default::default(), || given.call_for_cap(request()));
+                calls.iter().for_each(|call| drop(call.listen()));
                 kept().calls.extend(calls);
                 promise
             }
