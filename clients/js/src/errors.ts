@@ -13,6 +13,9 @@ export abstract class GranoError extends Error {
   /** Whether a facet has forwarded the call on a reference that broke. It may have run, and a repeat may work. */
   isLostForward = false;
 
+  /** Whether a host has failed the call only because it is waiting for its keepers. A repeat may work. */
+  awaitsKeepers = false;
+
   /** The reference's totals, in an error from `broken`, `flush` or a one-way send after a break. Otherwise zeros. */
   lost: Lost = { notStarted: 0, unconfirmed: 0 };
 
@@ -89,6 +92,7 @@ export type Failure = [
   message: string,
   isLostForward?: boolean,
   lost?: [notStarted: number, unconfirmed: number],
+  awaitsKeepers?: boolean,
 ];
 
 const KINDS = {
@@ -104,7 +108,9 @@ const KINDS = {
   Interrupted,
 };
 
-export function toError([kind, message, isLostForward = false, lost = [0, 0]]: Failure): GranoError {
-  const [notStarted, unconfirmed] = lost;
-  return Object.assign(new KINDS[kind](message), { isLostForward, lost: { notStarted, unconfirmed } });
+export function toError(failure: Failure): GranoError {
+  const [kind, message, isLostForward = false, [notStarted, unconfirmed] = [0, 0], awaitsKeepers = false] =
+    failure;
+  const lost = { notStarted, unconfirmed };
+  return Object.assign(new KINDS[kind](message), { isLostForward, lost, awaitsKeepers });
 }

@@ -2,6 +2,7 @@
 import type { Engine } from './engine.js';
 import { Failed, GranoError, OutcomeUnknown } from './errors.js';
 import { release } from './operations.js';
+import { Reading } from './reading.js';
 import { DISPOSE, Pending } from './references.js';
 import { items, type Stream } from './streams.js';
 import type { CallOptions, Ref, Reply } from './types.js';
@@ -20,7 +21,7 @@ export interface Reconnecting<T> extends Disposable {
   retry<R>(attempt: (opened: Ref<T>) => PromiseLike<R>, options?: Options): Promise<R>;
   /**
    * Follows a log through restarts and takeovers, with no gap and no repeat. `follow` is given the position of the
-   * last item, at first `after`. A revocation or a failure ends it.
+   * last item, at first `after`. A revocation or a failure ends it, and each later read gives that error again.
    */
   resuming<I>(
     after: string | 0,
@@ -45,9 +46,10 @@ class Setbacks {
   /** Pauses and returns true, if another attempt may fare better. */
   async outlast(error: unknown, signal: AbortSignal | undefined): Promise<boolean> {
     if (!(error instanceof GranoError) || signal?.aborted) return false;
+    const isPassing = PASSING.includes(error.name) || error.isLostForward || error.awaitsKeepers;
     // It may be an undone save. The method's own error will come again.
-    const hasFailed = error instanceof Failed && !error.isLostForward;
-    if (hasFailed ? this.#hasFailed : !(PASSING.includes(error.name) || error.isLostForward)) return false;
+    const hasFailed = error instanceof Failed && !isPassing;
+    if (hasFailed ? this.#hasFailed : !isPassing) return false;
     this.#hasFailed = hasFailed;
     await new Promise((wake) => setTimeout(wake, (this.#pauseMs * (1 + Math.random())) / 2));
     this.#pauseMs = Math.min(2 * this.#pauseMs, LONGEST_PAUSE_MS);
@@ -89,22 +91,24 @@ export function keepOpen<T>(engine: Engine, ticket: string): Reconnecting<T> {
       }
     },
 
-    async *resuming(after, follow, options = {}) {
-      for (let [last, setbacks] = [after, new Setbacks()]; ;) {
-        const opened = await current(options.signal);
-        try {
-          for await (const item of items(follow(opened, last), options)) {
-            [last, setbacks] = [item[0], new Setbacks()];
-            yield item;
+    resuming: (after, follow, options = {}) =>
+      new Reading(async function* (closed) {
+        const signal = options.signal ? AbortSignal.any([options.signal, closed]) : closed;
+        for (let [last, setbacks] = [after, new Setbacks()]; ;) {
+          const opened = await current(signal);
+          try {
+            for await (const item of items(follow(opened, last), { signal })) {
+              [last, setbacks] = [item[0], new Setbacks()];
+              yield item;
+            }
+            return;
+          } catch (error) {
+            if (!(await setbacks.outlast(error, signal))) throw error;
+          } finally {
+            release(opened);
           }
-          return;
-        } catch (error) {
-          if (!(await setbacks.outlast(error, options.signal))) throw error;
-        } finally {
-          release(opened);
         }
-      }
-    },
+      }),
 
     close,
     [DISPOSE]: close,

@@ -1,12 +1,12 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { Cancelled, connect, Invalid, items, Revoked, type Stream } from 'grano';
+import { Cancelled, connect, Failed, Invalid, items, Revoked, type Stream } from 'grano';
 import { grano, startCluster } from './cluster.js';
 import { fails } from './scenario.js';
 
 interface Document {
   append(line: string): number;
-  follow(after: number): Stream<[string, string]>;
+  follow(after: number | string): Stream<[string, string]>;
 }
 
 test('streams', async (all) => {
@@ -45,6 +45,34 @@ test('streams', async (all) => {
     process.kill(site.carolsPid, 'SIGKILL');
     const heard = [await first, await lines.next(), await lines.next()];
     assert.equal(heard.map(({ value }) => value?.[1]).join(''), 'abc');
+  });
+
+  await all.test('a resuming reader never takes a failure for the end', async () => {
+    using kept = me.keepOpen<Document>(site.plan);
+    const lines = kept.resuming('7-00000000', (doc, after) => doc.follow(after));
+    await fails(lines.next(), Invalid);
+    await fails(lines.next(), Invalid);
+  });
+
+  await all.test('a resuming reader can be closed while she waits', { timeout: 10_000 }, async () => {
+    using kept = me.keepOpen<Document>(site.plan);
+    const lines = kept.resuming(0, (doc, after) => doc.follow(after));
+    const first = fails(lines.next(), Invalid, 'released');
+    await new Promise((wake) => setTimeout(wake, 300));
+    await lines.return();
+    await first;
+  });
+
+  await all.test('a retry outlasts a home that waits for its keepers', async () => {
+    using kept = me.keepOpen<Document>(site.plan);
+    let attempts = 0;
+    const home = me.host({
+      save() {
+        if (++attempts < 4) throw new Failed('the ledger changed while it was being read');
+        return attempts;
+      },
+    });
+    assert.equal(await kept.retry(() => home.save()), 4);
   });
 
   await all.test('a reader hears lines until she is revoked', async () => {

@@ -21,6 +21,9 @@ class Error(Exception):
     is_lost_forward: bool = False
     """Whether a facet has forwarded the call on a reference that broke. A repeat may work."""
 
+    awaits_keepers: bool = False
+    """Whether a host has failed the call only because it is waiting for its keepers. A repeat may work."""
+
     lost: Lost = Lost()
     """The reference's totals, in an error from `broken`, `flush` or a one-way send after a break."""
 
@@ -79,7 +82,9 @@ class Interrupted(Error):
 _KINDS = {kind.__name__: kind for kind in Error.__subclasses__()}
 
 
-def to_error(kind: str, message: str, is_lost_forward: bool, lost: Sequence[int] = ()) -> Error:
+def to_error(
+    kind: str, message: str, is_lost_forward: bool, lost: Sequence[int] = (), awaits_keepers: bool = False
+) -> Error:
     error = _KINDS[kind](message)
-    error.is_lost_forward, error.lost = is_lost_forward, Lost(*lost)
+    error.is_lost_forward, error.lost, error.awaits_keepers = is_lost_forward, Lost(*lost), awaits_keepers
     return error

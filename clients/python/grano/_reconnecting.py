@@ -1,11 +1,11 @@
 """A ticket that is kept open, and work that goes on through its breaks."""
 
 import asyncio
-import contextlib
 import random
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable
-from typing import Generic, Self, TypeVar, cast
+from copy import copy
+from typing import Any, Generic, NoReturn, Self, TypeVar, cast
 
 from ._errors import Error, Failed, Invalid, OutcomeUnknown, Refused, Revoked
 from ._references import Handle, Ref, ask
@@ -30,7 +30,7 @@ class _Setbacks:
     async def outlast(self, error: Error) -> bool:
         """Pauses and returns true, if another attempt may fare better."""
         # It may be an undone save. The method's own error will come again.
-        has_failed = isinstance(error, Failed) and not error.is_lost_forward
+        has_failed = isinstance(error, Failed) and not (error.is_lost_forward or error.awaits_keepers)
         if isinstance(error, Revoked | Refused | Invalid) or (has_failed and self._has_failed):
             return False
         self._has_failed = has_failed
@@ -70,29 +70,56 @@ class Reconnecting(Generic[R]):
                 else:
                     raise
 
-    async def resuming(
+    def resuming(
         self, after: str | int, follow: Callable[[R, str | int], Stream[tuple[str, T]]]
     ) -> AsyncGenerator[tuple[str, T], None]:
         """Follows a log through restarts and takeovers, with no gap and no repeat.
 
-        `follow` is given the position of the last item, at first `after`. A revocation or a failure ends it,
-        and so does a wait that is cancelled.
+        `follow` is given the position of the last item, at first `after`. As with `items`, a wait that is
+        cancelled loses no item. A revocation or a failure ends it, and each later read raises that again.
         """
-        setbacks = _Setbacks()
-        while True:
-            with await self.get() as opened:
-                try:
-                    async with contextlib.aclosing(items(follow(opened, after))) as each:
-                        async for position, item in each:
-                            after, setbacks = position, _Setbacks()
-                            yield position, item
-                    return
-                except Error as error:
-                    if not await setbacks.outlast(error):
-                        raise
+        return _Resuming(self, after, follow)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self._handle._release()
+
+
+class _Resuming(AsyncGenerator[tuple[str, T], None], Generic[R, T]):
+    """A real generator would say that it is done after an error or a cancellation too."""
+
+    def __init__(
+        self, kept: Reconnecting[R], after: str | int, follow: Callable[[R, str | int], Stream[tuple[str, T]]]
+    ) -> None:
+        self._kept, self._after, self._follow = kept, after, follow
+        self._each: AsyncGenerator[tuple[str, T], None] | None = None
+        self._setbacks = _Setbacks()
+        self._reading = asyncio.Lock()
+        self._ending: Error | None = None
+
+    async def asend(self, _: None, /) -> tuple[str, T]:
+        async with self._reading:
+            while self._ending is None:
+                opened = None
+                try:
+                    if self._each is None:
+                        with (opened := await self._kept.get()):
+                            self._each = items(self._follow(opened, self._after))
+                        continue
+                    position, item = await anext(self._each)
+                except Error as error:
+                    is_refused, self._each = self._each is None and opened is None, None
+                    if is_refused or not await self._setbacks.outlast(error):
+                        self._ending = self._ending or copy(error)
+                else:
+                    self._after, self._setbacks = position, _Setbacks()
+                    return position, item
+        raise copy(self._ending)
+
+    async def athrow(self, error: Any, value: Any = None, _: object = None, /) -> NoReturn:
+        self._ending = self._ending or Invalid("the stream was released before its end")
+        if self._each is not None:
+            await self._each.aclose()
+        raise value if isinstance(value, BaseException) else error

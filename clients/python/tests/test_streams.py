@@ -110,3 +110,41 @@ async def test_lines_are_pushed_to_a_reader_who_does_not_ask(me: grano.Client, o
     await asyncio.sleep(0.3)
     os.kill(int(own_site["carolsPid"]), signal.SIGKILL)
     assert [(await anext(lines))[1] for _ in range(5)] == list("01234")
+
+
+async def test_a_resuming_reader_reads_on_after_a_timeout(me: grano.Client, own_site: Site) -> None:
+    with me.keep_open(own_site["plan"]) as plan:
+        lines = plan.resuming(0, lambda doc, after: doc.follow(after))
+        for number in range(30):
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(anext(lines), number / 1e3)
+        await plan.get().append("one")
+        assert (await anext(lines))[1] == "one"
+        second = asyncio.ensure_future(anext(lines))
+        await asyncio.sleep(0.1)
+        await lines.aclose()
+        with pytest.raises(grano.Invalid, match="released"):
+            await second
+
+
+async def test_a_resuming_reader_never_takes_a_failure_for_the_end(me: grano.Client, site: Site) -> None:
+    with me.keep_open(site["plan"]) as plan:
+        lines = plan.resuming("7-00000000", lambda doc, after: doc.follow(after))
+        for _ in range(2):
+            with pytest.raises(grano.Invalid):
+                await anext(lines)
+
+
+async def test_a_retry_outlasts_a_home_that_waits_for_its_keepers(me: grano.Client, site: Site) -> None:
+    class Home:
+        attempts = 0
+
+        def save(self) -> int:
+            self.attempts += 1
+            if self.attempts < 4:
+                raise grano.Failed("the ledger changed while it was being read")
+            return self.attempts
+
+    with me.keep_open(site["plan"]) as plan:
+        home = me.host(Home())
+        assert await plan.retry(lambda _: home.save()) == 4

@@ -120,7 +120,7 @@ impl Tables {
             Event::Done { wait, outcome } if *wait == id => Some(outcome.clone()),
             _ => None,
         });
-        let body = outcome.ok_or_else(|| unknown(id))?.map_err(|(kind, why, is_lost_forward, _)| {
+        let body = outcome.ok_or_else(|| unknown(id))?.map_err(|(kind, why, is_lost_forward, ..)| {
             if is_lost_forward { Error::lost_forward(why) } else { Error::new(kind, why) }
         });
         Ok(reference_in(&body.and_then(|body| self.append(Payload::default(), body))))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+use crate::waiting_home::is_from_waiting_home;
 use crate::{Error, ErrorKind, OwnedData, Position, Result, Stream};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -11,17 +12,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 /// Far less than a host keeps a key for.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(86_400);
-
-pub(crate) const UNDONE: &str = "the change was undone, because it could not be saved: ";
-pub(crate) const SAVE_WAITS: &str = "an earlier save still waits for the ledger: are its keepers up?";
-pub(crate) const LEDGER_CHANGED: &str = "the ledger changed while it was being read";
-
-/// Whether a host has failed a call only because its ledger has been waiting for its keepers.
-pub(crate) fn is_from_waiting_home(error: &Error) -> bool {
-    let text = error.message();
-    let says = |cause: &&str| text == *cause || text.starts_with(UNDONE) && text.ends_with(cause);
-    error.kind() == ErrorKind::Failed && [SAVE_WAITS, LEDGER_CHANGED].iter().any(says)
-}
 
 /// The errors since the last success.
 struct Setbacks {

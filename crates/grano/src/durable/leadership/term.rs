@@ -300,7 +300,7 @@ impl LeaderTerm {
         write: impl FnOnce(&Leadership, Batch) -> grano_ledger::Commit,
     ) -> Result<Commit> {
         if self.still.is_some() {
-            return Err(Error::failed(crate::retry::SAVE_WAITS));
+            return Err(Error::failed(crate::waiting_home::SAVE_WAITS));
         }
         let noted = self.moves.note(self, &batch)?;
         self.tenancy.iter().for_each(|it| _ = it.bytes_saved.fetch_add(batch.size() as u64, Relaxed));
@@ -384,7 +384,7 @@ impl LeaderTerm {
     /// What a read found, unless the records may no longer be those of this term.
     fn checked<T>(&self, found: grano_ledger::Result<T>) -> Result<T> {
         if self.still.as_ref().is_some_and(|still| self.leadership.version() != Some(still.version)) {
-            return Err(Error::failed(crate::retry::LEDGER_CHANGED));
+            return Err(Error::failed(crate::waiting_home::LEDGER_CHANGED));
         }
         if self.is_over() { Err(moved()) } else { found.map_err(ledger_error) }
     }

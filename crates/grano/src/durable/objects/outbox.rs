@@ -401,7 +401,7 @@ pub(in crate::durable) fn pause_this() -> Pause {
 }
 
 fn undone(why: &Error) -> Error {
-    Error::failed(format!("{}{why}", crate::retry::UNDONE))
+    Error::failed(format!("{}{why}", crate::waiting_home::UNDONE))
 }
 
 fn cut_short(why: &Error) -> Error {
