@@ -71,3 +71,14 @@ At `93ec0194`, 50,000 followers over UDP were in after 10.5 s, and all back 19.7
 `so_do_those_of_a_node_that_listens_on_every_address` once lost 53 of 500 links at a load near 100. Confined to one busy core it fails twice in two runs, and so does its twin that listens on one address (one run). On two cores it passed.
 The host is one thread among 500, and got a tenth of a core: it ran 2.0 s and waited 13.5 s. Meanwhile its 501 sockets held 139 MB, so a heartbeat at the back of one waited longer than a lease.
 Those buffers are bounded in bytes and not in time. The test is unchanged. A fix would size them by the rate at which the node has lately read.
+
+How little is too little, on four cores that builds also used (the test profile, `c9ebf43f`, one run each):
+
+| Threads that never rest, beside the test | The host's share of a core | The uploaders | A thousand dials |
+|---|---|---|---|
+| None | About 0.3 | Pass | Pass |
+| 4 | 0.12 | 17 links lost | Pass |
+| 12 | 0.07 | 351 lost | 292 fail |
+
+In the last row the clients starved too, and their own sockets held up to 34 MB. So smaller buffers at the host would not have been enough there.
+In one run of CI's suite on 14 cores, the uploaders' host had 0.5 and 0.85 of a core in the two tests, and about 0.17 for the first 4 s of one, while the suite began. All three tests passed, as in the earlier runs that were logged.

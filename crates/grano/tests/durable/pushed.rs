@@ -263,8 +263,8 @@ async fn readers_hear_what_was_saved_through_kills_stops_and_moves() -> Result<(
         let viewers = carol.mint::<Feed>("feed").role(Feed::VIEWER).outright().await?.into_ticket();
         let ticket = carol.mint::<Feed>("feed").outright().await?.into_ticket();
         let (alice, writer) = (network.peer().await, network.peer().await);
-        let readers =
-            [(600 * SECOND, 0 * MS), (7 * MS, 0 * MS), (600 * SECOND, 150 * MS)].map(|(patience, rest)| {
+        let readers = [(600 * SECOND, Duration::ZERO), (7 * MS, Duration::ZERO), (600 * SECOND, 150 * MS)]
+            .map(|(patience, rest)| {
                 tokio::spawn(marks(alice.clone(), viewers.clone(), COUNT, patience, rest))
             });
         let sizes = Vec::from_iter((0..COUNT).map(|_| some_size(random)));
@@ -300,7 +300,7 @@ async fn readers_hear_what_was_saved_through_kills_stops_and_moves() -> Result<(
             ring.start_node(&network, 0).await
         };
         tokio::try_join!(writing, faults)?;
-        let saved = marks(writer, ticket, COUNT, 600 * SECOND, 0 * MS).await;
+        let saved = marks(writer, ticket, COUNT, 600 * SECOND, Duration::ZERO).await;
         for reader in readers {
             assert_eq!(timeout(600 * SECOND, reader).await.unwrap().unwrap(), saved, "seed {seed}");
         }
