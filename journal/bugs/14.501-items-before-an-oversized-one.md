@@ -1,4 +1,4 @@
-# x.501: a stream lost the items before one that was too large
+# 14.501: a stream lost the items before one that was too large
 
 **Found by** a model that staged each kind of ending behind a pushed item whose packet was lost.
 

@@ -1,4 +1,4 @@
-# x.502: a client's `resuming` said that a log had ended
+# 11.502: a client's `resuming` said that a log had ended
 
 **Found by** a model, by reading. It was never released.
 

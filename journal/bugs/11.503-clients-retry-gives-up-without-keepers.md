@@ -1,4 +1,4 @@
-# x.503: a client's `retry` gave up while a home waited for its keepers
+# 11.503: a client's `retry` gave up while a home waited for its keepers
 
 **Found by** a model, by reading. It was never released.
 
