@@ -105,6 +105,9 @@ pub(crate) enum Command {
         /// Stop when standard input closes
         #[arg(long, hide = true)]
         supervised: bool,
+        /// Only check the node's files, and start nothing. The node may be running
+        #[arg(long)]
+        check: bool,
     },
     /// Run several nodes on this machine
     #[command(subcommand)]
@@ -392,6 +395,18 @@ pub(crate) enum TicketCommand {
         /// Give the ticket as an ocapn:// link, for other OCapN implementations
         #[arg(long)]
         ocapn: bool,
+    },
+    /// Make a login: a ticket that opens what a user's account does. Her shares outlast it
+    Login {
+        tenant: String,
+        /// The account: its grant's id, its ticket, or a file that holds that
+        account: String,
+        /// End the login after a time such as 90m or 7d
+        #[arg(long, value_name = "TIME", value_parser = parse_lifetime, default_value = "12h")]
+        expires_in: Duration,
+        /// Write the ticket to a new file that only you can read
+        #[arg(short, long, value_name = "FILE")]
+        out: Option<PathBuf>,
     },
     /// List a tenant's grants. The node does not know the tickets themselves
     List {

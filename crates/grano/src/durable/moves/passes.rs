@@ -165,7 +165,7 @@ impl Tenant {
                 let access = || {
                     let (grants, limits) = gates.without_limits()?;
                     let limits = SavedLimits::of(&Gates::default().limited(&limits, &term.core)?, &term.core);
-                    Ok((self.access_as_vouched(term, &grants)?, limits))
+                    Ok((self.access_with_logins(term, &grants)?, limits))
                 };
                 let access: &Result<Access> = named.entry(gates.clone()).or_insert_with(access);
                 let access = access.clone()?;
