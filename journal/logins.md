@@ -51,6 +51,6 @@ The aim was to keep a share in half of the time that 0.5.0 took, where it had to
 
 Keeping a share is still three writes in a row: the holder's row, the host's grant, and the folder. Three of the writes above come to about 70% of its time. The row comes first so that no crash leaves a grant that nobody will release. Half would need one of the three to overlap another, or the row to go in the folder's save, and then a host that asks after grants whose holders never recorded them.
 
-An alarm, and a listener that a method saves, are kept under the account with no grant of their own. A stolen login can leave those behind, and only the application can list them.
+An alarm, and a listener that a method saves, end with the login, because under the account they could [add shares after a logout](bugs/4.541-shares-after-a-logout.md). Another node refuses them, since a login's voucher names only its account. It would need a second voucher, for the login itself.
 
 The simulator has no logins, since it has no ledger. They are tested on the test network.

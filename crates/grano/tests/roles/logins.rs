@@ -223,20 +223,19 @@ async fn only_the_hosts_one_login_names_a_user() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn her_logins_share_their_keys_and_an_alarm_outlasts_one() -> Result<()> {
+async fn her_logins_share_their_keys() -> Result<()> {
     for other in OTHERS {
         let office = Office::new(false, other).await?;
         let (login, first) = office.log_in(HOUR).await?;
         for book in both(&first).await? {
             assert_eq!(book.edit_once(CallKey::new("one")).await?, 1);
-            book.edit_later().await?;
         }
         office.carol.revoke(login.id()).await?;
         sleep(MINUTE * 2).await;
         let (strangers, (_, next)) = (office.ring.book(CAROL).await?, office.log_in(HOUR).await?);
         for (hers, his) in both(&next).await?.iter().zip(both(&strangers).await?) {
             assert_eq!(hers.edit_once(CallKey::new("one")).await?, 1, "{other:?}");
-            assert_eq!(his.edit_once(CallKey::new("one")).await?, 3);
+            assert_eq!(his.edit_once(CallKey::new("one")).await?, 2);
         }
     }
     Ok(())
@@ -390,14 +389,106 @@ async fn a_restore_brings_back_her_shares_and_no_login() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_argument_that_is_saved_for_a_login_ends_with_the_account() -> Result<()> {
+async fn an_argument_that_is_saved_for_a_login_ends_with_it_and_adds_no_share_later() -> Result<()> {
+    for end in ["logout", "expiry", "account"] {
+        let mut office = Office::new(false, Other::Remote).await?;
+        let (login, first) = office.log_in(MINUTE * 10).await?;
+        let daves = office.ring.book(DAVE).await?;
+        first.link(&daves, false).await?;
+        office.ring.stop_node(CAROL).await;
+        office.ring.start_node(CAROL).await?;
+        office.carol = office.ring.owner(CAROL).await?;
+        let carols = office.ring.book(CAROL).await?;
+        carols.notify().await?;
+        let share = daves.heard().await?.unwrap().share(Book::EDITOR).await?;
+
+        match end {
+            "logout" => assert!(office.carol.revoke(login.id()).await?),
+            "expiry" => sleep(MINUTE * 10).await,
+            _ => assert!(office.carol.revoke(office.account).await?),
+        }
+        let (listed, notified) = (office.shares().await?, carols.notify().await);
+        let heard = daves.heard().await?.unwrap();
+        assert!(heard.share(Book::EDITOR).await.is_err(), "a share was added after the {end}");
+        assert!(daves.link(&heard, true).await.is_err(), "{end}");
+        assert!(notified.unwrap_err().message().contains("the saved access has ended"), "{end}");
+        assert_eq!(office.shares().await?, listed);
+        assert_eq!(office.ring.open(&share).read().await.is_ok(), end != "account");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alarm_ends_with_its_login_and_adds_no_share_later() -> Result<()> {
+    for expires in [false, true] {
+        let office = Office::new(false, Other::Neighbour).await?;
+        let ((ended, first), (_, second)) = (office.log_in(MINUTE / 2).await?, office.log_in(HOUR).await?);
+        let lasting = both(&second).await?;
+        for book in both(&first).await?.iter().chain(&lasting) {
+            book.share_by_alarm().await?;
+            book.edit_later().await?;
+        }
+        if !expires {
+            office.carol.revoke(ended.id()).await?;
+        }
+        sleep(MINUTE * 2).await;
+        assert_eq!(office.shares().await?.len(), 2, "only the second login's: {expires}");
+        for book in &lasting {
+            assert_eq!(book.read().await?, (1, 0));
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_node_keeps_no_alarm_or_argument_that_it_could_not_end_with_her_login() -> Result<()> {
     let office = Office::new(false, Other::Remote).await?;
-    let (login, first) = office.log_in(HOUR).await?;
-    first.link(&office.ring.book(DAVE).await?, false).await?;
-    office.carol.revoke(login.id()).await?;
-    let carols = office.ring.book(CAROL).await?;
-    carols.notify().await?;
-    office.carol.revoke(office.account).await?;
-    assert!(carols.notify().await.is_err());
+    let (book, daves) = (office.log_in(HOUR).await?.1.linked().await?, office.ring.book(DAVE).await?);
+    for refused in [book.share_by_alarm().await, book.link(&daves, false).await] {
+        assert!(refused.unwrap_err().message().contains("would outlast the login"));
+    }
+    book.link(&daves, true).await?;
+    // A post that is not timed does not keep her access.
+    book.order(None).await?;
+    sleep(MINUTE).await;
+    assert_eq!(daves.read().await?, (1, 0));
+
+    let shared = office.ring.open(&book.share(Book::EDITOR).await?);
+    shared.order(Some(1)).await?;
+    shared.link(&daves, false).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_login_of_another_tenant_or_at_another_node_counts_as_a_second() -> Result<()> {
+    for other in OTHERS {
+        let office = Office::new(false, other).await?;
+        let (ring, (_, hers)) = (&office.ring, office.log_in(HOUR).await?);
+        let erins = ring.open(office.other.mint::<Book>("book").outright().await?.ticket());
+        erins.hear(&hers).await?;
+        assert_eq!(erins.heard().await?.unwrap().user().await?.0.as_deref(), Some("alice"));
+        for (host, is_linked) in [(&office.other, false), (&office.carol, true)] {
+            let bobs = host.mint::<Book>("book").label("bob").outright().await?.id();
+            let his = ring.open(host.log_in(bobs, HOUR).await?.ticket());
+            let book = if is_linked { his.linked().await? } else { his };
+            assert_eq!(book.heard().await?.unwrap().user().await?.0, None, "{other:?} {is_linked}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reference_behind_two_logins_names_nobody_after_it_has_followed() -> Result<()> {
+    let office = Office::new(true, Other::Remote).await?;
+    let (ring, (_, hers)) = (&office.ring, office.log_in(HOUR).await?);
+    let bobs = office.carol.mint::<Book>("book").label("bob").outright().await?.id();
+    let his = ring.open(office.carol.log_in(bobs, HOUR).await?.ticket());
+    // Carol takes it herself, since one that came in through a share would not follow.
+    let handed = give(&ring.alice, &hers, &office.carol).await?;
+    office.carol.load::<Book>("book").await?.hear(&handed).await?;
+    let left = his.heard().await?.unwrap();
+    assert_eq!(left.user().await?.0, None);
+    ring.node(CAROL).move_peer(&office.carol, ring.node(DAVE).key()).await?;
+    sleep(MINUTE).await;
+    assert_eq!(left.user().await?.0, None);
     Ok(())
 }

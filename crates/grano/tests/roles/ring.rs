@@ -124,6 +124,16 @@ impl Book {
         grano::post::<Self>().edit().after(MINUTE).send()
     }
 
+    /// Sets an alarm that shares under its access.
+    pub fn share_by_alarm(&mut self) -> Result<()> {
+        grano::post::<Self>().share_apart().after(MINUTE).send()
+    }
+
+    pub fn share_apart(&mut self) {
+        let (host, access) = (Peer::current().unwrap(), grano::access().unwrap());
+        host.clone().spawn_own(async move { host.mint::<Book>("book").under(&access).await });
+    }
+
     /// Its change is rolled back.
     #[role(viewer)]
     pub fn spoil(&mut self) {

@@ -1,7 +1,7 @@
 //! Logins: grants that end what was opened through them, and are never the parent of another.
 //!
-//! Whatever is saved through a login is saved under its account. So it must have been saved while the login lasted,
-//! and if it is a share, it must have a grant of its own by which to end it.
+//! A share that is made through a login is saved under its account. So it must have been saved while the login lasted,
+//! and must have a grant of its own by which to end it. Whatever else could make shares later ends with the login.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -9,11 +9,12 @@ use std::time::{Duration, UNIX_EPOCH};
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Gate, Gates, Result};
 
+use super::parents::add_once;
 use super::quota::Place;
 use super::record::GrantRecord;
 use super::{Access, Grant, Parents, SavedAccess};
 use crate::durable::leadership::group::Tenant;
-use crate::durable::leadership::term::{LeaderTerm, moved};
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::ObjectName;
 use crate::tickets::{Secret, Ticket};
 use crate::{GrantId, Peer};
@@ -25,8 +26,9 @@ impl Peer {
     /// Makes a *login*: a ticket that opens what the grant `account` does, for `lifetime` at most.
     /// [Revoke](Self::revoke) it to log out. Check who the user is first, since this asks for no secret.
     ///
-    /// Its end stops every reference that came out of it. But what she mints or saves through it is her account's.
+    /// Its end stops every reference that came out of it. But the shares that she mints or saves are her account's.
     /// So her shares outlast the login, and she can [revoke](Self::revoke_under) them, or this login, from her next.
+    /// An alarm that her call sets, and an argument that a method saves as it came, end with the login.
     /// All her logins end with the account, and have its roles. A restore that closes grants ends them for good.
     ///
     /// # Errors
@@ -87,10 +89,30 @@ impl Access {
 
     fn own_login(&self) -> Option<(GrantId, String)> {
         let gates = self.all_gates().ok()?;
-        let own = gates.tags().filter(|gate| gate.spec().host == Some(self.peer.key()));
-        let mut logins = own.filter_map(|gate| GrantId::of_gate_tag(gate.spec().tag).zip(gate.account()));
-        let (id, account) = logins.next().filter(|_| logins.next().is_none())?;
+        // Claimed ones and other tenants' count too. A stand-in does not, since its original is among them.
+        let is_login = |gate: &&Arc<Gate>| gate.is_login() && (gate.account().is_some() || gate.is_held());
+        if gates.iter().filter(is_login).count() != 1 {
+            return None;
+        }
+        let mut own = gates.tags().filter(|gate| gate.spec().host == Some(self.peer.key()));
+        let (id, account) = own.find_map(|gate| GrantId::of_gate_tag(gate.spec().tag).zip(gate.account()))?;
         Some((id, account.label.clone()))
+    }
+}
+
+impl Parents {
+    /// These parents of `gates`, and its logins too. It fails for a login of another ledger, whose voucher is only its
+    /// account's.
+    pub fn with_logins(mut self, term: &LeaderTerm, gates: &Gates) -> Result<Self> {
+        let elsewhere = || {
+            let why = "this would outlast the login that it came through, which is another node's: make it \
+                       `outright` if it should, or have the caller use a share";
+            Error::new(ErrorKind::Invalid, why)
+        };
+        for login in gates.iter().filter(|gate| gate.is_login()) {
+            add_once(&mut self.local, term.gates.grant_of(login.original()).ok_or_else(elsewhere)?);
+        }
+        Ok(self)
     }
 }
 
@@ -113,13 +135,10 @@ impl Tenant {
         term.note_granting(self.key, batch)
     }
 
-    /// For a live reference that follows a move. It must still end with its logins, so this names them too.
-    /// It fails for a login of another ledger, whose voucher is only its account's.
+    /// For an alarm, or a live reference that follows a move. It must still end with its logins, so this names them too.
     pub fn access_with_logins(&self, term: &LeaderTerm, gates: &Gates) -> Result<SavedAccess> {
         let mut access = self.access_as_vouched(term, gates)?;
-        for login in gates.iter().filter(|gate| gate.is_login()) {
-            access.parents.local.push(term.gates.grant_of(login).ok_or_else(moved)?);
-        }
+        access.parents = access.parents.with_logins(term, gates)?;
         let is_through = |gate: &&Arc<Gate>| Some(gate.lasting_tag()) == access.through;
         access.through = gates.tags().find(is_through).map(|gate| gate.spec().tag);
         Ok(access)

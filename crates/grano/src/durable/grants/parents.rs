@@ -19,7 +19,7 @@ const _: () = assert!(MAX_ANCESTORS + 16 <= MAX_GATES);
 
 /// The grants that some gates stand for, except those that are known to be another's ancestors.
 ///
-/// Only in a pass may one be a login.
+/// Only in a pass, an alarm or a saved reference's guards may one be a login.
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(in crate::durable) struct Parents {
     pub local: Vec<GrantKey>,
@@ -141,7 +141,7 @@ fn local_parents<'a>(term: &LeaderTerm, gates: &'a Gates) -> Result<(Parents, Ve
 }
 
 /// Two logins may have one account.
-fn add_once<T: PartialEq>(parents: &mut Vec<T>, parent: T) {
+pub(super) fn add_once<T: PartialEq>(parents: &mut Vec<T>, parent: T) {
     if !parents.contains(&parent) {
         parents.push(parent);
     }

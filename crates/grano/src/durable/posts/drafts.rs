@@ -124,7 +124,7 @@ impl Desk {
         Ok(())
     }
 
-    /// The running call's access.
+    /// The running call's access, with its logins. Under a bare account, an alarm could make shares after a logout.
     fn access(&self) -> Result<SavedAccess> {
         let unknown = |_| {
             invalid(
@@ -133,7 +133,7 @@ impl Desk {
             )
         };
         let gates = crate::access().map_err(unknown)?.all_gates()?;
-        self.outbox.tenant.access_as_vouched(&self.outbox.term, &gates)
+        self.outbox.tenant.access_with_logins(&self.outbox.term, &gates)
     }
 }
 

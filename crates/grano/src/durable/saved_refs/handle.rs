@@ -53,12 +53,13 @@ impl<T: ?Sized> Ref<T> {
     /// that share, unless it is first made [`outright`](Self::outright).
     ///
     /// One that came through a [login](Peer::log_in) outlasts that. Its host lists it as a share under the account,
-    /// until that share is revoked.
+    /// until that share is revoked. But an argument of a call through a login ends with that login, as with a share.
     ///
     /// # Errors
     ///
     /// [`ErrorKind::Invalid`] if the host has not [allowed](crate::NodeBuilder::allow_saved_refs) it for that type, or
-    /// if the reference is only borrowed or depends on a [`revocable`](Self::revocable) one.
+    /// if the reference is only borrowed or depends on a [`revocable`](Self::revocable) one, or if it is an argument
+    /// that came through another node's login and was not made outright.
     /// [`ErrorKind::Revoked`] if the share that an argument came through ends first, even if it was made outright.
     pub fn save(this: &Self) -> impl Future<Output = Result<SavedRef<T>>> + Send + use<T> {
         let (reference, running) = (this.as_cap().clone(), Peer::current());
@@ -96,8 +97,9 @@ async fn save(tenant: Arc<Tenant>, reference: Cap) -> Result<Handle> {
     };
     let room = tenant.room_under(&term, tenant.space.saved_refs(), limit).await?.ok_or_else(full)?;
     let limits = Some(SavedLimits::of(&guard, &term.core)).filter(|it| !it.is_empty());
-    let guard = tenant.grants_among(&term, &guard).await?;
-    let inherited = tenant.parents_among(&term, &inherited).await?;
+    // What it is sent later comes out behind these. Behind the bare account, that could make shares after a logout.
+    let guard = tenant.grants_among(&term, &guard).await?.with_logins(&term, &guard)?;
+    let inherited = tenant.parents_among(&term, &inherited).await?.with_logins(&term, &inherited)?;
     let id = rand::random();
     let offer = offer_of_host(&tenant.peer()?, unguarded, &tenant.sealed(&term, id)?).await?;
 
