@@ -33,19 +33,19 @@ impl Relay {
 }
 
 impl Ring {
-    fn slow_disks(&self) {
+    pub(super) fn slow_disks(&self) {
         (0..3).for_each(|index| self.network.set_sync_time(self.node(index), MOMENT));
     }
 
     /// Keeps the next hold open for most of a second.
-    async fn prolong_hold(&self) -> Result<grano::Reply<()>> {
+    pub(super) async fn prolong_hold(&self) -> Result<grano::Reply<()>> {
         let other = self.open(&self.bob, "other").await?;
         other.stall(800).await?;
         Ok(other.write("bob", 0))
     }
 
     /// Has Carol leave, and keeps Alice from her next home until the network heals.
-    async fn leave_alice_behind(&self) -> Result<Peer> {
+    pub(super) async fn leave_alice_behind(&self) -> Result<Peer> {
         (1..3).for_each(|index| self.network.cut(&self.alice, self.node(index)));
         self.leave(Change::Move).await?;
         self.node(1).peer("carol").await
@@ -85,6 +85,48 @@ async fn each_in_a_chain_of_shares_writes_after_his_giver() -> Result<()> {
         for number in 0..count {
             let order = Vec::from_iter(lines.iter().filter(|it| it.1 == number).map(|it| &*it.0));
             assert_eq!(order, ["alice", "relay", "bob"], "{number} in a {case}");
+        }
+    }
+    Ok(())
+}
+
+/// Only a tenant that stays behind refuses any. What comes of such a share then ends at the refusal.
+#[tokio::test(start_paused = true)]
+async fn a_chain_of_shares_outlasts_a_long_hold_and_slow_saves() -> Result<()> {
+    let cases = [Change::Drain, Change::Move].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for (change, is_behind) in cases {
+        let mut it = Ring::start().await?;
+        let dave = it.network.peer().await;
+        let next = give(&it.bob, &it.bob.host(Reviewer), &dave).await?;
+        let relay = give(&dave, &dave.host(Relay { next }), &it.alice).await?;
+        let (diary, other) = (it.open(&it.alice, "diary").await?, it.open(&it.bob, "other").await?);
+        let expected = Arc::new(Mutex::new(std::collections::BTreeMap::new()));
+        let shares = steadily({
+            let (diary, expected) = (diary.clone(), expected.clone());
+            move |number| {
+                let passed = diary.oneway().write("alice", number).map(|()| relay.pass(&diary, number));
+                let (writers, expected) = (usize::from(passed.is_ok()), expected.clone());
+                async move {
+                    let outcome = async { passed?.await }.await;
+                    expected.lock().unwrap().insert(number, if outcome.is_ok() { 3 } else { writers });
+                    outcome
+                }
+            }
+        });
+        (0..3).for_each(|index| it.network.set_sync_time(it.node(index), 2 * MOMENT));
+        other.stall(2500).await?;
+        let _queued = other.write("bob", 0);
+        if is_behind {
+            other.oneway().write("bob", 1)?;
+        }
+        it.there_and_back(change).await?;
+        let ((_, errors), lines) = (shares.await, diary.lines().await?);
+        let case = format!("{change:?}, with {} errors from {:?} on", errors.len(), errors.first());
+        println!("{case}");
+        assert!(errors.is_empty() || is_behind, "{case}");
+        for (&number, &writers) in expected.lock().unwrap().iter() {
+            let order = Vec::from_iter(lines.iter().filter(|it| it.1 == number).map(|it| &*it.0));
+            assert_eq!(order, ["alice", "relay", "bob"][..writers], "{number} in a {case}");
         }
     }
     Ok(())
@@ -369,4 +411,29 @@ async fn what_is_dropped_at_any_step_is_freed() -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_waits_for_the_messages_that_follow() -> Result<()> {
+    for (change, is_prolonged) in CHANGES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut it = Ring::start().await?;
+        let diary = it.open(&it.alice, "diary").await?;
+        let flushes = steadily(move |number| {
+            let flushed = diary.oneway().write("alice", number).map(|()| Ref::flush(&diary));
+            async { flushed?.await }
+        });
+        it.slow_disks();
+        let _queued = if is_prolonged { Some(it.prolong_hold().await?) } else { None };
+        it.there_and_back(change).await?;
+        assert_eq!(flushes.await.1, [], "{change:?}, {is_prolonged}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_on_the_promise_of_an_interrupted_call_fails() {
+    let (promise, resolver) = Promise::<Diary>::pending();
+    let flushed = Ref::flush(&promise.into_ref());
+    resolver.resolve(Err(grano::Error::new(ErrorKind::Interrupted, "its host moved")));
+    assert_eq!(flushed.await.unwrap_err().kind(), ErrorKind::Interrupted);
 }
