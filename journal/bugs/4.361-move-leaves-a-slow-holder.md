@@ -6,6 +6,6 @@
 
 **Fix.** If her link is heard again after a second's silence and she has yet to answer, her 4 s begin again. A lease still bounds the wait for one who never answers. The test is unchanged.
 
-The first fix also gave her facets their 4 s again, whenever a quiet link was heard from. A move then took 9 s, and `late.rs` failed.
+The first fix also began the wait again for one who had answered and was waiting for her facets, whenever her quiet link was heard from. A move then took 9 s, and `late.rs` failed.
 
 **What is left.** An outage that, with the trip after it, keeps her link silent for a whole 4 s.
