@@ -15,7 +15,8 @@ pub struct FollowingImport<C> {
 }
 
 pub struct Followers<C> {
-    pub imports: Sorted<ExportId, FollowingImport<C>>,
+    /// By session too, since a host that breaks the rules may use one identifier in two.
+    pub imports: Sorted<(SessionSlot, ExportId), FollowingImport<C>>,
     pub exports: SortedSet<(SessionSlot, ExportId)>,
     /// The last batch with a Moved in it.
     pub last_moved: u64,

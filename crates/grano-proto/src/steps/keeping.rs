@@ -108,11 +108,12 @@ impl<H: Host> Link<H> {
     #[inline]
     pub(crate) fn add_following_handle(
         &mut self,
+        s: SessionSlot,
         export: ExportId,
         row: u32,
     ) -> Option<Arc<Following<H::Cap>>> {
         let import =
-            (!self.following.imports.is_empty()).then(|| self.following.imports.get_mut(&export))??;
+            (!self.following.imports.is_empty()).then(|| self.following.imports.get_mut(&(s, export)))??;
         match import.shared.successor() {
             Some(_) => self.imports.drop_handle(row),
             None => import.handles += 1,
@@ -122,15 +123,16 @@ impl<H: Host> Link<H> {
 
     /// Returns whether the import's row still counts that handle.
     #[inline]
-    pub(crate) fn drop_following_handle(&mut self, export: ExportId) -> bool {
-        let import = (!self.following.imports.is_empty()).then(|| self.following.imports.get_mut(&export));
+    pub(crate) fn drop_following_handle(&mut self, s: SessionSlot, export: ExportId) -> bool {
+        let import =
+            (!self.following.imports.is_empty()).then(|| self.following.imports.get_mut(&(s, export)));
         import.flatten().is_none_or(|it| it.handles.checked_sub(1).map(|left| it.handles = left).is_some())
     }
 
     /// Whether a shut session still accepts one-way messages on this import.
     pub(crate) fn is_spared(&self, s: SessionSlot, export: ExportId) -> bool {
         self.shutters.shut.get(&s).is_some_and(|it| it.spares_followers)
-            && self.following.imports.get(&export).is_some_and(|it| it.shared.may_follow())
+            && self.following.imports.get(&(s, export)).is_some_and(|it| it.shared.may_follow())
     }
 
     pub(crate) fn followers_with_sends(&mut self, is_meant: impl Fn(PeerId) -> bool) -> Vec<SessionId> {
@@ -213,7 +215,7 @@ impl<H: Host> Link<H> {
         let import = Import { session: self.sessions.id(s), export, object };
         self.import_row(s, import).filter(|_| self.import_failure(import).is_none())?;
         let following =
-            self.following.imports.get(&export).filter(|it| it.handles > 0 && it.shared.may_follow())?;
+            self.following.imports.get(&(s, export)).filter(|it| it.handles > 0 && it.shared.may_follow())?;
         Some(following.shared.clone())
     }
 
@@ -222,7 +224,7 @@ impl<H: Host> Link<H> {
         let row = self
             .import_row(s, Import { session: self.sessions.id(s), export, object })
             .expect("it has been found");
-        while self.drop_following_handle(export) {
+        while self.drop_following_handle(s, export) {
             self.imports.drop_handle(row);
         }
         if self.pass_on_gone(export, &moved(), &mut Slice::new()).is_err() {

@@ -495,11 +495,11 @@ impl<H: Host> Link<H> {
             if let Some(name) = name {
                 self.following
                     .imports
-                    .insert(export, FollowingImport { shared: Following::new(name).into(), handles: 0 });
+                    .insert((s, export), FollowingImport { shared: Following::new(name).into(), handles: 0 });
             }
         }
         let import = Import { session: self.sessions.id(s), export, object };
-        let following = self.add_following_handle(export, row);
+        let following = self.add_following_handle(s, export, row);
         self.host.import(&self.sessions[s].shared, import, following)
     }
 
@@ -511,14 +511,14 @@ impl<H: Host> Link<H> {
         let s = self.sessions.find(import.session)?;
         let row = self.import_row(s, import)?;
         self.imports.add_handle(row);
-        let following = self.add_following_handle(import.export, row);
+        let following = self.add_following_handle(s, import.export, row);
         Some(self.host.import(&self.sessions[s].shared, import, following))
     }
 
     pub(crate) fn drop_import(&mut self, import: Import) {
         let Some(s) = self.sessions.find(import.session) else { return };
         if let Some(row) = self.import_row(s, import)
-            && self.drop_following_handle(import.export)
+            && self.drop_following_handle(s, import.export)
         {
             self.imports.drop_handle(row);
         }
