@@ -4,4 +4,4 @@
 
 **It is not traced.** The test had run for 12 s, so the move probably joined a dial from while that node was down, just as the dial gave up.
 
-**The test is weaker for it.** It now repeats the move after that one error, for up to 10 s. Any other error still fails it. Take that out once the cause is mended.
+**The test is unchanged, and fails by chance:** once in five runs of the suite. For a moment it repeated the move after that error. A model that checked this found it less strict, so that was taken out again.

@@ -44,13 +44,7 @@ fn a_node_that_was_down_hears_of_a_newcomer_while_another_is_down() {
     let newcomer = key(&site, 4);
     soon("it has heard", || lists(&site, 1, &newcomer));
     site.await_ready(1);
-    soon("the newcomer reaches it", || {
-        let moved = site.run(&format!("-c node4 tenant move carol {}", site.address(1)));
-        // A dial from while it was down may give up just now (2.301).
-        let is_unreached = moved.code == 69 && moved.stderr.contains("cannot reach node");
-        assert!(is_unreached || moved.code == 0, "{}", moved.stderr);
-        !is_unreached
-    });
+    site.run(&format!("-c node4 tenant move carol {}", site.address(1))).text();
     let tree = site.run("-c node1 ticket tree carol").fails(1, &key(&site, 0));
     assert!((1..5).all(|node| !tree.contains(&key(&site, node))), "{tree}");
 }
