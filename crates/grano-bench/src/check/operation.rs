@@ -15,6 +15,8 @@ use crate::workload::WARM_UP_S;
 const HEAD_START: Nanos = 3 * SECOND;
 /// An operation that takes longer does not show that its peers have recovered.
 const PROMPT: Nanos = 2 * SECOND;
+/// Of the operations that count against a recovery.
+const LOG_ONE_IN: u8 = 64;
 
 /// An operation under way. It can travel in a message and end on another node.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -117,7 +119,12 @@ impl Operation {
         }
         let already_broken = self.is_stale() && matches!(outcome, Outcome::Broken(_));
         if !plan.schedule.is_calm() && !already_broken {
-            self.note_recovery(plan, records, error.is_none() && now - self.scheduled <= PROMPT, now);
+            let succeeded = error.is_none() && now - self.scheduled <= PROMPT;
+            if !succeeded && fastrand::u8(..LOG_ONE_IN) == 0 {
+                let (from, error) = (to_seconds(self.scheduled), error.map(|it| it.to_string()));
+                tracing::debug!(?kind, peers = ?self.peers, from, is_stale = self.is_stale(), error, "a sample of what failed or was late");
+            }
+            self.note_recovery(plan, records, succeeded, now);
         }
     }
 
