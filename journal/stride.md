@@ -113,3 +113,22 @@ At 41 s of the second, the keeper stood still for 280 ms and had all its links b
 ## What stands in the way
 
 The surge's first second is over 100 ms on some seeds. The restart and the hand-back cost seconds. `big-tenant` and `rush-hour` meet [other limits](hot-objects.md).
+
+## With the new hand-back
+
+cbb0bd26 and d103238f ran the whole `bad-minute` in turn, as `--release` builds on 32 cores, with seeds 54501 to 54503. The changes were not timed apart.
+
+| | cbb0bd26 | d103238f |
+|---|---|---|
+| Valid | No; no; yes | Yes; yes; yes |
+| The cores waited for their host, s | 207; 58; 64 | 104; 24; 1 |
+| Bystander errors | 6,575,518; 2,490,011; 1,207,934 | 505,320; 0; 0 |
+| Broken bystander references | 0; 49,320; 0 | 18,150; 0; 0 |
+| Violations of P4, whose kind was not kept | 99,275; 924,525; 0 | 0; 0; 0 |
+| Share p99 excess, ms | Over 1% failed in each | 2,458; 73; 58 |
+| Its worst second before the restart, ms | Over 1% failed; the same; 3,965 | 141; 76; 58 |
+| After the restart | Over 1% failed in each | Over 1% failed; 680; 770 |
+| Victims recover, s | Not seen | Not seen; 16; 14 |
+| Cores, over the whole load | 21.3; 21.2; 20.7 | 16.8; 14.7; 13.6 |
+
+What stands in the way is the restart and the hand-back, and any time that the machine's host takes.
