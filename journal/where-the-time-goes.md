@@ -95,3 +95,7 @@ These were 500 other machines, whose hosts took less, and both builds are `--rel
 - The errors that were sampled came from node 1, which again lacked its tenants 22 s after its restart, and from node 29, which stopped serving its ledger at about 79 s.
 
 **What stands in the way** is a few machines that get half a core, and 1,200 packets a second that cost a quarter of one. Nothing moves a tenant off such a machine yet.
+
+## After the stride, and moves without lulls
+
+The question: does a restarted home now get its tenants back on small machines, and what do the victims of a kill and of a paused region wait for? On one large machine a node has a dozen links to restore, and here it has hundreds, with one core.
