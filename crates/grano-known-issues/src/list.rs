@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 /// An open bug.
 pub struct Issue {
-    /// As in the README.
+    /// As in `docs/known-issues.md`.
     pub id: String,
     /// Its test, or why it has none.
     pub test: Result<Test, String>,
@@ -68,9 +68,9 @@ pub fn source(path: &str) -> PathBuf {
 /// Reads the list. It fails if the manual has other ids, or if the list names other tests than there are.
 pub fn read() -> Result<Vec<Issue>> {
     let issues = parse(&fs::read_to_string(source("list.txt"))?)?;
-    let readme = fs::read_to_string(source("../../README.md"))?;
+    let bugs = fs::read_to_string(source("../../docs/known-issues.md"))?;
     let guarantees = fs::read_to_string(source("../../docs/guarantees.md"))?;
-    let described = bugs_in(&readme).chain(assumptions_in(&guarantees));
+    let described = bugs_in(&bugs).chain(assumptions_in(&guarantees));
     agree(issues.iter().map(|issue| &*issue.id), "the known issues and assumptions", described)?;
 
     let mut files = Vec::new();
@@ -90,9 +90,9 @@ fn parse(list: &str) -> Result<Vec<Issue>> {
     lines.map(|line| line.parse().with_context(|| format!("list.txt has `{line}`"))).collect()
 }
 
-/// The ids of the lines `- **ID** ...` in the section "Known issues".
-fn bugs_in(readme: &str) -> impl Iterator<Item = &str> {
-    let items = section(readme, "## Known issues").filter_map(|line| line.strip_prefix("- "));
+/// The ids of the lines `- **ID** ...`.
+fn bugs_in(page: &str) -> impl Iterator<Item = &str> {
+    let items = page.lines().filter_map(|line| line.strip_prefix("- "));
     items.map(|item| item.split("**").nth(1).unwrap_or(item))
 }
 
@@ -129,12 +129,11 @@ fn distinct<'a>(names: impl Iterator<Item = &'a str>, place: &str) -> Result<BTr
 mod tests {
     use super::*;
 
-    const README: &str =
-        "- **0.1** A\n## Known issues\n### Hangs\n- **1.1** B\n- **1.2** C\n## Next\n- **0.2** D";
+    const BUGS: &str = "# Known issues\n**0.1** A\n## Hangs\n- **1.1** B\n## Next\n- **1.2** C";
 
     #[test]
-    fn the_list_must_name_each_of_the_readmes_bugs_once() {
-        let check = |ids: &[&str]| agree(ids.iter().copied(), "the README", bugs_in(README));
+    fn the_list_must_name_each_of_the_manuals_bugs_once() {
+        let check = |ids: &[&str]| agree(ids.iter().copied(), "the manual", bugs_in(BUGS));
         assert!(check(&["1.2", "1.1"]).is_ok());
         for ids in [&["1.1"][..], &["1.1", "1.2", "1.3"], &["1.1", "1.2", "1.2"]] {
             assert!(check(ids).is_err(), "{ids:?}");
