@@ -1,4 +1,17 @@
 //! One operator's nodes: where they are now, and where their tenants are.
+//!
+//! # On the wire
+//!
+//! These are calls on the root of a node's own peer, with `bin` arguments in postcard:
+//!
+//! - `fleet`, from a node of the same fleet, moves a tenant or changes the fleet. `requests` has its argument.
+//! - `announce` gives a seed up to 64 signed addresses. It saves each, unless it has one with more moves. A server
+//!   announces at each change, and hourly.
+//! - `greet`, from a member of the same ledger or a node of the fleet, takes and replies a map from a node's key to
+//!   a serial number and its hints. For the two nodes and the members of their shared ledgers, each keeps the entry
+//!   with the higher number. A seed adds its whole fleet's.
+//!
+//! At a keeper, a peer's own root also takes `revoke` with a grant's id, from that peer's home alone.
 
 mod bequests;
 pub(super) mod census;

@@ -3,6 +3,15 @@
 //! A tenant answers only from its own ledger, and marks each entry that *leads* to a further tenant. The asker follows
 //! one by asking again with that route, and each tenant on it passes the question one step on. So only the asker
 //! loops, and she can ask a further tenant only while the route to it stands.
+//!
+//! # On the wire
+//!
+//! `inquire` on a peer's root takes a secret of an id and its seal, as `parent` does. The id is a grant's, or that
+//! of the holder's record of a saved reference.
+//! `ask` on the result takes, in postcard, the question and a *route*. The question is that grant's ancestors, or
+//! the grants of the objects that hold that saved reference.
+//! The reply has entries from that ledger alone, and marks those that lead to another tenant. A route is a list of
+//! such entries' ids: each tenant on it finds the first among its own, and asks that tenant with the rest.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};

@@ -2,6 +2,15 @@
 //!
 //! A tenant that mints under a stranger's grant first leaves a *stub* with that grant's host, which says where to ask
 //! her. It names no child, so it stays true however many she mints and revokes, and goes with the grant.
+//!
+//! # On the wire
+//!
+//! Two questions of an inquiry take no route. One asks a grant's host to keep a *stub*, which has the form of
+//! `vouch`'s result and must name its caller. Its id is the first 16 bytes that BLAKE3 derives from the grant's host
+//! and id, in the context `grano/8/stub`.
+//! The host keeps one for each of up to 4,096 tenants, for as long as the grant. The caller repeats it at each
+//! sweep. The other question comes with a stub's secret, and its reply is the trees of that tenant's grants under
+//! that grant, in preorder.
 
 use std::collections::HashSet;
 use std::sync::Arc;
