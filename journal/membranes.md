@@ -10,7 +10,7 @@ running call's gates onto a reference, and which failed for any object on anothe
 
 ## What crosses, and how
 
-The rules are in [concepts.md](../docs/concepts.md#revoking). These choices were made by argument, and only the chosen side was built.
+The rules are in [concepts.md](../docs/sharing.md#revoking). These choices were made by argument, and only the chosen side was built.
 
 | Question | Chosen | Not chosen |
 |---|---|---|

@@ -51,6 +51,20 @@ use crate::{Data, Result};
 /// The reference that a peer has made its facet with cannot break, so a one-way message to a forwarding method fails
 /// there as `Invalid`. One that the peer gets from `create`, `load`, a saved reference, a promise or a call takes such
 /// messages, and breaks as any other holder's would. Fetching the facet again then gives a new one.
+///
+/// # Waiting
+///
+/// - A caller's forwards go to one target at a time. So a busy target must not await her later call through the same
+///   facet. Whoever she hands the facet to follows her messages at each target, but not across targets.
+/// - They wait once 1 MiB of hers is unanswered, and one-way ones sooner if the tenant is short of room for running
+///   methods. After each 15 s with no answer, 8 MiB more go on. After ten minutes with no room, the next is refused.
+///   Senders on the facet's own node count as one caller.
+/// - If the target refuses one as `Overloaded`, her calls that are on their way are refused too, and her other
+///   messages wait until she has heard so. One that is `Invalid` holds nothing back.
+/// - A forward on a promise may be holding up the message that would resolve it. So after 90 s it is refused as
+///   `Overloaded`, or lost if it is one-way.
+/// - After a takeover, forwards to another ledger's objects wait for up to 18.4 s, until none that the silent member
+///   made can start.
 #[must_use = "a forward is sent only if its method returns it"]
 pub struct Forward<R> {
     /// Absent if the payload is the answer.

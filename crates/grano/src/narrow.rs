@@ -45,6 +45,17 @@ impl<T: ?Sized> Ref<T> {
     ///     doc.narrow(Doc::VEIWER)
     /// }
     /// ```
+    ///
+    /// These cases follow from the host's check:
+    ///
+    /// - A listener that its holder passes in is sent only narrowed references, and nothing after an expiry. If the
+    ///   object hands that listener on, it carries the role. One that came in through a live expiry can be saved
+    ///   only by the peer that it was given to.
+    /// - A one-way message that the role forbids does not start, and `flush` says so.
+    /// - A post on a narrowed saved reference is undelivered unless the role allows it, and it arrives before the
+    ///   expiry. An alarm that her call sets ends with her expiry, and checks no role.
+    /// - A ticket that a method returns as data has only its own roles.
+    /// - A narrower's own first call takes a redemption, so later calls on her original may pass it.
     pub fn narrow(this: &Self, role: Role) -> Self {
         Self::from_cap(this.as_cap().narrow(&[Limit::Role(role)]))
     }

@@ -1,4 +1,4 @@
-//! What can cut off a reference that came through another, by the rules of `docs/concepts.md`.
+//! What can cut off a reference that came through another, by the rules of `docs/sharing.md`.
 //!
 //! Whoever asks for a reference works this out beforehand, and never from what grano says of it.
 

@@ -1,4 +1,4 @@
-//! What a workload asks of the network. `docs/bench.md` gives the keys' meanings.
+//! What a workload asks of the network. The crate's README gives the keys' meanings.
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::conditions::Spec;
 
-/// The keys of a workload file. `docs/bench.md` gives their meanings.
+/// The keys of a workload file. The crate's README gives their meanings.
 #[derive(Clone, Debug)]
 pub struct Workload {
     /// The keys as TOML, with overrides applied and comments gone.

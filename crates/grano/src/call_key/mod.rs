@@ -15,6 +15,12 @@ use crate::data::{Data, Read, Reader, Result, Writer};
 /// So two holders' keys never meet, however they are passed on, and whenever.
 ///
 /// A facet takes its caller's key as a `CallKey` too. One that it makes from her text is its own, and the same for all callers.
+///
+/// Guests of another tenant's folder must repeat a call through the same folders. What came out of a first-contact
+/// ticket, or was given outright, has come through no ticket, so its callers must draw their keys at random. Whoever
+/// holds another tenant's facet's own reference can spell its callers' keys, so give that facet a ticket of its own.
+///
+/// A used key with other arguments is `Invalid`. A repeat may come from any language, but must keep a map's order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct CallKey(String);
 

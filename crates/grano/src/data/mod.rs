@@ -60,6 +60,10 @@ pub type Result<T, E = Fault> = std::result::Result<T, E>;
 /// ```
 ///
 /// It comes back as it went in, or is refused with an error. `docs/values.md` has the rules.
+///
+/// An untagged enum's variants must differ in their sort of value or in their required fields. A `start..=end` that
+/// has been iterated to its end is refused. A wider number is rounded for an `f32`, and refused if it would become
+/// infinite.
 #[diagnostic::on_unimplemented(
     message = "`{Self}` cannot be sent or saved",
     label = "this is not `grano::Data`",

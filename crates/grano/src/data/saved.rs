@@ -11,6 +11,9 @@ use crate::{Trace, Tracer};
 /// The fields that a newer program saved in this struct. They move, and are cloned and dropped, with it.
 ///
 /// Only a load fills it and only a save writes it, so a caller can neither plant nor read them.
+///
+/// It keeps their files and saved references, but cannot hold a table or a log that has rows of its own. An object
+/// with such a field is refused, and left unchanged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Rest(Vec<Entry>);
 

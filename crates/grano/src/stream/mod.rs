@@ -60,6 +60,13 @@ const NEXT: &str = "next";
 /// - It has one reader, and cannot be passed on once it has been read from, except inside a [new](Self::new) one.
 /// - Dropping it drops whatever makes its items.
 /// - It is a `futures` stream of `Result<T>` too. As is usual for those, that gives an error once and then ends.
+///
+/// Its reader is sent at most two batches ahead, and each passes its gates. While she waits, small items from a Rust
+/// maker on another node are pushed to her, up to 16 KiB for each time that she asks. A waiting reader counts
+/// against its host's quota `running_methods`, and holds up no stop or move.
+///
+/// A saved object's stream shows only what is saved. It fails as `NotDelivered` once one of that object's methods
+/// has been undone, and ends when the object is unloaded or deleted.
 #[must_use = "a stream makes its items only when it is read"]
 pub struct Stream<T>(Mutex<State<T>>);
 

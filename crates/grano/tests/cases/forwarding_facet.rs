@@ -42,7 +42,7 @@ impl Doc {
     }
 }
 
-/// A smaller object in front of the document, as concepts.md gives for less authority.
+/// A smaller object in front of the document, as sharing.md gives for less authority.
 #[derive(Trace)]
 struct Role(Ref<Doc>);
 

@@ -31,6 +31,12 @@ const MAX_WRAPPERS: u32 = 512;
 /// collection that also holds references.
 ///
 /// Each value is read back when it is written, and refused unless `==` finds the copy equal.
+///
+/// What is read is also written back, and a map or a set is refused if two of its keys were taken for one. That
+/// check tries up to 256 keys or items that did not come back, and fewer in a value of over 128 KiB. A message with
+/// more is refused.
+///
+/// The ledger cannot see a change of shape inside such a value, and finds that only when an object fails to load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, RefCast)]
 #[repr(transparent)]
 pub struct Serde<T>(pub T);

@@ -162,6 +162,14 @@ impl Peer {
     /// Up to `limit` of this peer's posts that have failed in the last 90 days, oldest first, from after `after`.
     ///
     /// One that was undelivered and had a [fallback](crate::Post::if_undelivered) is not among them.
+    ///
+    /// - A post that is undelivered is listed, as after its method has panicked or its save has failed three times.
+    ///   One whose method returned an error is listed as `Failed`. Neither holds up later posts.
+    /// - If its sender is restored from a backup, no post to another object runs twice. A timed one that fell due
+    ///   since the backup is listed as `OutcomeUnknown`, and neither sent nor refunded.
+    /// - If its receiver is restored, the effects of posts since that backup are lost, and their number is listed.
+    ///   The entry shrinks if a later backup brings some back. For a saved reference that was dropped over 30 days
+    ///   ago, it is a least number. A sender asks about that every 30 s.
     pub async fn failed_posts(&self, after: Option<&FailedPost>, limit: usize) -> Result<Vec<FailedPost>> {
         let tenant = Tenant::of(self)?;
         let after = after.map(|post| &post.key[..]);

@@ -1,6 +1,16 @@
 //! After a salvage: sets aside whatever rested on the records that were lost, so that none of it gives a wrong answer.
 //!
 //! It comes before the first term, and can be repeated. That term then closes every grant, as after any restore.
+//!
+//! What each loss does:
+//!
+//! - A grant: It ends, with its descendants.
+//! - Part of a tenant's index of facets: Only its grants for saved objects stay.
+//! - A row of an object: The object fails to load, and can only be deleted. `/readyz` names it.
+//! - An object's own record, or a tenant's: It is gone, and its name is free. Its grants and alarms are dropped.
+//! - A waiting post, or an alarm: It is gone. The others are delivered.
+//! - The result of a call with a key: A repeat gets `Failed`, and runs nothing.
+//! - The keys themselves: For 30 days that tenant refuses new keys, except through tickets minted since.
 
 use std::collections::HashSet;
 use std::ops::Range;
