@@ -1,13 +1,15 @@
-//! Removing peers. Each step holds every worker, so a whole ledger's go a few to a step.
+//! Removing peers. A step that holds every worker takes a few of them, and leaves their mail and sessions to others.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use grano_proto::PeerId;
 use grano_proto::rules::Rule;
 
+use crate::flat;
 use crate::mailbox::queue::Deliver;
 use crate::peer::Peer;
-use crate::vat::Vat;
+use crate::vat::{Links, State, Vat};
 use crate::wait::notify_all;
 use crate::workers::Whole;
 
@@ -69,7 +71,7 @@ impl Vat {
     /// Ends their sessions, their gates and all that they hold. It may be repeated.
     pub(crate) fn cut_off(&self, mut state: Whole<'_>, peers: &[Arc<Peer>]) {
         peers.iter().for_each(|peer| peer.is_removed.store(true, SeqCst));
-        peers.iter().for_each(|peer| state.remove_peer(peer.id));
+        state.remove_peers(peers.iter().map(|peer| peer.id));
         drop(state);
         for peer in peers {
             peer.end_presence();
@@ -81,14 +83,30 @@ impl Vat {
 
     /// Starts no more of their messages, and refuses them in slices. Returns the lock under which none is left.
     pub(crate) fn empty_mailboxes(&self, peers: &[Arc<Peer>]) -> Whole<'_> {
+        let are_empty = |state: &mut State| peers.iter().all(|peer| state.empty_mailbox(peer.id));
         loop {
             let mut state = self.lock_all();
             peers.iter().for_each(|peer| drop(state.end_turns(peer.id)));
-            if peers.iter().all(|peer| state.states_mut().all(|state| state.empty_mailbox(peer.id)))
-                && !state.has_mail()
-            {
+            if state.states_mut().all(are_empty) && !state.has_mail() {
                 return state;
             }
+            drop(state);
+            for worker in self.workers.iter() {
+                // The lock is free between two slices.
+                while !are_empty(&mut Links::with_mail(worker)) {}
+            }
         }
+    }
+
+    /// Frees the number of a peer that no worker has a row for. A ledger's are dropped together, so they share a step.
+    pub(crate) fn forget(self: Arc<Self>, peer: PeerId) {
+        self.forgotten.lock().push(peer);
+        flat::run(move || {
+            let peers = std::mem::take(&mut *self.forgotten.lock());
+            for few in peers.chunks(PEERS_AT_ONCE) {
+                let mut state = self.lock_all();
+                few.iter().for_each(|&peer| state.forget_peer(peer));
+            }
+        });
     }
 }

@@ -8,6 +8,8 @@ use tokio::time::{Instant, sleep};
 const SHORTEST_REST: Duration = Duration::from_millis(1);
 /// How many times as long as a look took it rests afterwards.
 const REST: u32 = 9;
+/// The same while a drain catches up, which can take many seconds and keeps no caller waiting.
+const REST_IN_CATCH_UP: u32 = 49;
 /// A look may only have lost its core, and a hold has seconds.
 const LONGEST_REST: Duration = Duration::from_millis(250);
 
@@ -18,14 +20,14 @@ pub(crate) async fn until(mut holds: impl FnMut() -> bool) {
     let began = Instant::now();
     let mut look = began;
     while !holds() {
-        sleep(rest_after(look, began)).await;
+        sleep(rest_after(look, began, REST)).await;
         look = Instant::now();
     }
 }
 
-fn rest_after(look: Instant, began: Instant) -> Duration {
+fn rest_after(look: Instant, began: Instant, times: u32) -> Duration {
     let least = (began.elapsed() / 100).clamp(SHORTEST_REST, Duration::from_millis(10));
-    (REST * look.elapsed()).clamp(least, LONGEST_REST)
+    (times * look.elapsed()).clamp(least, LONGEST_REST)
 }
 
 /// Polls a drain until it is over, or `is_called_off`.
@@ -36,7 +38,8 @@ pub(crate) async fn finish(drain: &mut Drain, mut is_called_off: impl FnMut(&Dra
         if progress != Progress::Working || is_called_off(drain) {
             return progress;
         }
-        sleep(if drain.is_slicing() { SHORTEST_REST } else { rest_after(look, began) }).await;
+        let times = if drain.is_catching_up() { REST_IN_CATCH_UP } else { REST };
+        sleep(if drain.is_slicing() { SHORTEST_REST } else { rest_after(look, began, times) }).await;
     }
 }
 

@@ -38,13 +38,17 @@ impl<H: Host> Endpoint<H> {
         self.accounts.close(peer);
     }
 
-    /// Breaks every reference to the peer's objects, and every one that it holds.
-    pub fn remove_peer(&mut self, peer: PeerId) {
-        let is_new = self.node.peers.begin_removal(peer);
-        if self.break_sessions_of(peer, &mut Slice::new()).is_err() && is_new {
-            self.agenda.tasks.push_back(Task::RemovePeer(peer));
-            let worker = self.worker();
-            self.host.wake(worker);
+    /// Breaks every reference to these peers' objects, and every one that they hold. They share one slice, and chores
+    /// do the rest.
+    pub fn remove_peers(&mut self, peers: impl IntoIterator<Item = PeerId>) {
+        let slice = &mut Slice::new();
+        for peer in peers {
+            let is_new = self.node.peers.begin_removal(peer);
+            if self.break_sessions_of(peer, slice).is_err() && is_new {
+                self.agenda.tasks.push_back(Task::RemovePeer(peer));
+                let worker = self.worker();
+                self.host.wake(worker);
+            }
         }
     }
 

@@ -34,7 +34,7 @@ struct Tables {
     /// A link is entered in the step that finds its peer, so a removal misses none.
     links: BTreeSet<(PeerId, LinkKey)>,
     /// Peers that have been removed, and may still have live sessions.
-    removing: Vec<PeerId>,
+    removing: BTreeSet<PeerId>,
     moved: BTreeSet<PeerId>,
     /// Those of them whose messages may not start for now.
     suspended: BTreeSet<PeerId>,
@@ -121,15 +121,13 @@ impl Peers {
     pub fn begin_removal(&self, peer: PeerId) -> bool {
         let mut tables = self.tables.lock();
         tables.unlist(peer);
-        let is_new = !tables.removing.contains(&peer);
-        tables.removing.extend(is_new.then_some(peer));
         self.has_removals.store(true, SeqCst);
-        is_new
+        tables.removing.insert(peer)
     }
 
     pub fn end_removal(&self, peer: PeerId) {
         let mut tables = self.tables.lock();
-        tables.removing.retain(|other| *other != peer);
+        tables.removing.remove(&peer);
         self.has_removals.store(!tables.removing.is_empty(), SeqCst);
     }
 

@@ -13,6 +13,8 @@ use crate::peer::Peer;
 use crate::run::Tenant;
 use crate::workers::Whole;
 
+const CROWD: usize = 1024;
+
 impl Whole<'_> {
     /// Those that stay, and have owed work or a message at a facet.
     pub(super) fn neighbours_of(&self, extent: &Extent) -> Vec<Arc<Account>> {
@@ -40,6 +42,12 @@ impl Drain {
             true => BTreeSet::new(),
             false => self.owed(state, self.round).iter().map(Behind::id).collect(),
         }
+    }
+
+    /// Whether a move has set so many calls aside that their links and its neighbours would soon suffer.
+    pub(super) fn holds_a_crowd(&self, state: &Whole<'_>) -> bool {
+        let parts = state.peers_of(&self.extent).into_iter().flat_map(|peer| state.parts_of(peer));
+        !self.extent.is_stop() && parts.map(|it| it.mailbox.aside.len()).sum::<usize>() >= CROWD
     }
 
     /// Whether there is work that somebody waits for: calls, saves, and for a stop's first moment tasks.

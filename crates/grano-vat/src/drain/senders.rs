@@ -19,7 +19,6 @@ use crate::owed::{Extent, PATIENCE, Scope, Step};
 use crate::vat::State;
 use crate::workers::Whole;
 
-const SHUT_PER_TICK: usize = 512;
 /// Between two slices of the senders that are being opened.
 const REST: Duration = Duration::from_millis(1);
 
@@ -62,7 +61,7 @@ impl Drain {
     pub(super) fn least_awaited(&self, state: &mut Whole<'_>) -> Standing {
         let (now, scope) = (state.host.awake, self.scope(state));
         match scope.step {
-            Step::Hold if now - scope.since < PATIENCE => Standing::Newcomer,
+            Step::Hold if !scope.has_held_long(now) => Standing::Newcomer,
             Step::Hold if !scope.is_closed => Standing::Promised,
             _ => Standing::Holder,
         }
@@ -126,24 +125,7 @@ impl Drain {
 
 impl Whole<'_> {
     pub(super) fn peers_of(&self, extent: &Extent) -> Vec<PeerId> {
-        let mut peers = match extent {
-            Extent::Ledger { tenants, .. } => Vec::from_iter(tenants.iter().copied()),
-            Extent::Node { own } => {
-                (0..self.host.tenants.len() as u32).map(PeerId).filter(|&it| Some(it) != *own).collect()
-            }
-        };
-        peers.retain(|&it| self.host.has_tenant(it));
-        peers
-    }
-
-    /// A large ledger's tenants take turns, tick by tick.
-    pub(super) fn shut_some_senders_of(&mut self, extent: &Extent) {
-        let peers = self.peers_of(extent);
-        let (tick, mut slices) =
-            (self.host.awake.div_duration_f64(TICK) as usize, peers.chunks(SHUT_PER_TICK));
-        for &peer in slices.nth(tick % slices.len().max(1)).unwrap_or_default() {
-            self.ask_senders(peer, true, true);
-        }
+        peers_of(self, extent)
     }
 
     /// For a drain that is over.
@@ -170,6 +152,27 @@ impl Whole<'_> {
             };
             vat.spawn(opening).detach();
         }
+    }
+}
+
+fn peers_of(state: &State, extent: &Extent) -> Vec<PeerId> {
+    let mut peers = match extent {
+        Extent::Ledger { tenants, .. } => Vec::from_iter(tenants.iter().copied()),
+        Extent::Node { own } => {
+            (0..state.host.tenants.len() as u32).map(PeerId).filter(|&it| Some(it) != *own).collect()
+        }
+    };
+    peers.retain(|&it| state.host.has_tenant(it));
+    peers
+}
+
+/// A large ledger's tenants take turns, tick by tick.
+pub(super) fn shut_some_senders_of(state: &mut State, extent: &Extent) {
+    let peers = peers_of(state, extent);
+    let (tick, mut slices) =
+        (state.host.awake.div_duration_f64(TICK) as usize, peers.chunks(TENANTS_AT_ONCE));
+    for &peer in slices.nth(tick % slices.len().max(1)).unwrap_or_default() {
+        state.ask_senders(peer, true, true);
     }
 }
 

@@ -21,6 +21,8 @@ use crate::workers::Whole;
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
 /// How long a move waits for a silent sender, and for messages that may not be for its tenants at all.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
+/// See [`Scope::is_hurried`].
+const MOMENT: Duration = Duration::from_millis(200);
 const SLICES_PER_POLL: usize = 4;
 const LOG_EVERY: Duration = Duration::from_millis(500);
 const LONGEST_COMMIT: Duration = Duration::from_secs(8);
@@ -34,6 +36,7 @@ pub struct Drain {
     first_began: Duration,
     /// [`LONGEST_WAIT`], or less if the grace is short.
     pub(super) longest_wait: Duration,
+    is_catching_up: bool,
     /// Its references may follow.
     pub(super) has_successor: bool,
     /// The round with which it last began to catch up.
@@ -130,6 +133,7 @@ impl Drain {
             grace: vat.config.grace,
             has_successor,
             held_from: u64::MAX,
+            is_hurried: false,
             is_closed: false,
             laggards: BTreeSet::new(),
             feeders: Default::default(),
@@ -147,6 +151,7 @@ impl Drain {
             roll: Roll::new(state.peers_of(&extent), has_successor.then_some(longest_wait), now),
             unaimed: None,
             longest_wait,
+            is_catching_up: true,
             has_successor,
             extent,
             id,
@@ -181,6 +186,11 @@ impl Drain {
     /// Whether it is going through many senders. Its next poll then holds one worker, briefly, and should come soon.
     pub fn is_slicing(&self) -> bool {
         self.outcome.is_none() && self.roll.is_under_way()
+    }
+
+    /// Whether it has yet to hold any call, so that no caller waits for its next poll.
+    pub fn is_catching_up(&self) -> bool {
+        self.is_catching_up
     }
 
     /// Takes as many steps as it can.
@@ -322,8 +332,8 @@ impl Drain {
             self.open_senders(state);
         }
         (self.scope(state).since, self.all_listed) = (now, None);
-        self.scope(state).is_closed = false;
-        self.round = self.vat.rounds.begin();
+        (self.scope(state).is_hurried, self.scope(state).is_closed) = (false, false);
+        (self.round, self.is_catching_up) = (self.vat.rounds.begin(), step == Step::CatchUp);
         tracing::debug!(drain = self.id, ?step, after = ?now - self.first_began, "a stop or a move goes on");
         match step {
             Step::CatchUp => self.list_sends(state),
@@ -437,7 +447,10 @@ impl Drain {
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         self.next_hold = now + LONGEST_HOLD;
-        let has_waited = held >= PATIENCE && self.roll.has_none_from(Standing::Promised);
+        if (MOMENT..PATIENCE).contains(&held) && !self.scope(state).is_hurried {
+            self.scope(state).is_hurried = self.holds_a_crowd(state);
+        }
+        let has_waited = self.scope(state).has_held_long(now) && self.roll.has_none_from(Standing::Promised);
         self.scope(state).is_closed |=
             !self.extent.is_stop() && (has_waited || held >= LONGEST_HOLD - PATIENCE);
         let are_queued = state.park_neighbours(&self.extent, &mut self.parked);

@@ -217,7 +217,7 @@ pub(crate) fn forget_if_done(state: &mut State, peer: PeerId) {
         state.host.sleepers.remove(&peer);
         state.host.own_peer.take_if(|own| *own == peer);
         if is_last && let Some(vat) = state.host.vat.upgrade() {
-            crate::flat::run(move || vat.lock_all().forget_peer(peer));
+            vat.forget(peer);
         }
     }
 }

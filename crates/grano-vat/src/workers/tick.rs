@@ -62,7 +62,7 @@ impl Tables {
 impl Vat {
     pub(crate) fn tick_workers(&self) {
         if !self.lock().host.drains.is_empty() {
-            drain::tick(&mut self.lock_all());
+            drain::tick(self);
         }
         let mut state = self.links();
         let (own, mut reviews) = (state.host.id, self.reviews.lock());
