@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use grano_vat::{Cap, Config, Error, ErrorKind, Gate, GateSpec, Payload, TICK, turn};
+use grano_vat::{Cap, Config, Error, ErrorKind, Gate, GateSpec, PEERS_AT_ONCE, Payload, TICK, turn};
 
 use crate::doc::{keep, note};
 use crate::net::{GATEWAY, HOST, Net, THIRD, assert_all_broke, calls, ready, results, watch};
@@ -31,6 +31,7 @@ macro_rules! operations {
 operations! {
     removing_a_tenant_with_many_holders: 2000,
     removing_a_tenant_with_a_full_mailbox: 2000,
+    removing_a_ledger_whose_tenants_each_have_few_holders: 640,
     logging_users_out: 2000,
     logging_out_users_who_are_owed_large_replies: 200,
     breaking_a_session_with_many_rows: 5000,
@@ -95,6 +96,18 @@ fn removing_a_tenant_with_a_full_mailbox(net: &mut Net, rows: usize) -> usize {
     assert!(
         results(queued).chain(results(local)).all(|it| it.unwrap_err().kind() == ErrorKind::NotDelivered)
     );
+    longest
+}
+
+fn removing_a_ledger_whose_tenants_each_have_few_holders(net: &mut Net, rows: usize) -> usize {
+    let (users, tenants) = (net.peers(GATEWAY, rows / PEERS_AT_ONCE), net.peers(HOST, PEERS_AT_ONCE));
+    let held = Vec::from_iter(tenants.iter().flat_map(|tenant| net.ask_each(&users, tenant, "new")));
+    let mut watchers = watch(&held);
+    net.flow();
+    let longest = longest_step(|| tenants[0].vat().remove_moved_peers(&tenants));
+    net.wait(LINGERING);
+    assert_all_broke(&mut watchers);
+    assert!(tenants.iter().all(|tenant| tenant.stats().exports == 0));
     longest
 }
 

@@ -1,9 +1,9 @@
 //! A drain's poll holds every worker's lock, so it visits only the tenants and senders that it has news of.
 
-use grano_vat::{Cap, Payload, Progress, Tenure};
+use grano_vat::{Cap, ErrorKind, PEERS_AT_ONCE, Payload, Progress, TICK, Tenure, Time};
 
 use crate::doc::keep;
-use crate::net::{GATEWAY, HOST, Net};
+use crate::net::{GATEWAY, HOST, Net, calls, ready};
 use crate::{has_grown, longest_step};
 
 #[test]
@@ -92,4 +92,54 @@ fn asking_and_shutting_the_senders_take_steps_of_one_size_however_many_tenants_m
         longest
     });
     assert!(!has_grown(few, many), "a step went from {few} rows to {many}");
+}
+
+#[test]
+fn a_tick_in_a_hold_stops_no_other_worker() {
+    let mut net = Net::new();
+    let (vat, tenants) = (net.nodes[HOST].vat.clone(), net.peers(HOST, 2));
+    let mut drain = vat.begin_move(Tenure::new(), &tenants);
+    drain.skip_to_hold();
+    vat.take_standstills();
+    net.wait(3 * TICK);
+    assert_eq!(vat.take_standstills().count, 0);
+}
+
+#[test]
+fn tenants_that_are_freed_together_share_the_steps_that_stop_every_worker() {
+    let mut net = Net::new();
+    let (vat, tenants) = (net.nodes[HOST].vat.clone(), net.peers(HOST, 20 * PEERS_AT_ONCE));
+    vat.remove_moved_peers(&tenants);
+    net.flow();
+    vat.take_standstills();
+    drop(tenants);
+    net.flow();
+    let steps = vat.take_standstills().count;
+    assert!((20..40).contains(&steps), "it took {steps} steps");
+}
+
+/// A neighbour who goes on sending would keep the hold from ending, for its whole first second.
+#[test]
+fn a_hold_that_keeps_a_crowd_waiting_soon_refuses_the_neighbours() {
+    for (callers, is_hurried) in [(10, false), (2000, true)] {
+        let mut net = Net::new();
+        let (user, guest, neighbour) = ([net.peer(GATEWAY)], net.peer(HOST), net.peer(HOST));
+        let (vat, tenure) = (net.nodes[HOST].vat.clone(), Tenure::new());
+        tenure.extend(Time::NEVER);
+        guest.keep_for(tenure.clone());
+        let doc = net.ask_each(&user, &guest, "new").remove(0);
+        let root = neighbour.root_of(&vat.contact(), guest.key());
+        let mut drain = vat.begin_move(tenure, &[guest]);
+        drain.skip_to_hold();
+        let mut held = calls(&doc, "ping", callers);
+        net.wait(2 * TICK);
+        root.send(Payload::call("ping")).unwrap();
+        assert_eq!(drain.poll(), Progress::Working);
+        net.flow();
+
+        let refusal = root.send(Payload::call("ping")).err().map(|error| error.kind());
+        assert_eq!(refusal, is_hurried.then_some(ErrorKind::Overloaded));
+        assert_eq!(drain.poll() == Progress::Done, is_hurried);
+        assert!(held.iter_mut().all(|call| ready(call).is_none()), "a call was let in");
+    }
 }
