@@ -134,6 +134,7 @@ impl Drain {
             has_successor,
             held_from: u64::MAX,
             is_hurried: false,
+            is_crowded: false,
             is_closed: false,
             laggards: BTreeSet::new(),
             feeders: Default::default(),
@@ -233,7 +234,7 @@ impl Drain {
             };
         }
         if self.outcome.is_none() && now >= self.next_log && tracing::enabled!(tracing::Level::DEBUG) {
-            self.next_log = now + LOG_EVERY;
+            self.next_log = now + LOG_EVERY/*T*/ / 4/*E*/;
             self.log_wait(&mut state);
         }
         drop(state);
@@ -308,6 +309,7 @@ impl Drain {
             behind = self.owed(state, if step == Step::Hold { u32::MAX } else { self.round }).len(),
             senders = self.roll.senders.len(),
             first = ?self.roll.senders.front().map(|it| (it.wait, it.unsent)),
+            /*T*/diag = ?{ let mut v = Vec::new(); for p in state.peers_of(&self.extent) { let r = state.accounts.used(p, grano_proto::Resource::RunningMethods); for t in state.parts_of(p) { let l: Vec<_> = t.mailbox.startable().filter(|it| matches!(it.source, crate::mailbox::Source::Local { .. })).map(|it| it.payload.split_call().map(|it| it.0.to_owned())).take(3).collect(); if step == Step::Hold && (r + t.starting + l.len() > 0 || t.mailbox.awaits_lease) { v.push(format!("{p:?} run{r} st{} {l:?} aside{} len{} lease{} pb{}", t.starting, t.mailbox.aside.len(), t.mailbox.len(), t.mailbox.awaits_lease, t.mailbox.is_putting_back)); } } } (v.len(), v.into_iter().take(6).collect::<Vec<_>>()) },/*E*/
             unaimed,
             gated = self.sends.sessions().count(),
             feeds = self.awaits_feeds(state),
@@ -332,6 +334,7 @@ impl Drain {
             self.open_senders(state);
         }
         (self.scope(state).since, self.all_listed) = (now, None);
+        self.scope(state).is_crowded &= step == Step::Cut;
         (self.scope(state).is_hurried, self.scope(state).is_closed) = (false, false);
         (self.round, self.is_catching_up) = (self.vat.rounds.begin(), step == Step::CatchUp);
         tracing::debug!(drain = self.id, ?step, after = ?now - self.first_began, "a stop or a move goes on");
@@ -447,9 +450,10 @@ impl Drain {
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         self.next_hold = now + LONGEST_HOLD;
-        if (MOMENT..PATIENCE).contains(&held) && !self.scope(state).is_hurried {
-            self.scope(state).is_hurried = self.holds_a_crowd(state);
+        if !self.scope(state).is_crowded && self.holds_a_crowd(state) {
+            self.scope(state).is_crowded = true;
         }
+        self.scope(state).is_hurried |= self.scope(state).is_crowded && held >= MOMENT;
         let has_waited = self.scope(state).has_held_long(now) && self.roll.has_none_from(Standing::Promised);
         self.scope(state).is_closed |=
             !self.extent.is_stop() && (has_waited || held >= LONGEST_HOLD - PATIENCE);

@@ -108,6 +108,8 @@ pub(crate) struct Scope {
     /// Its hold has finished what was running, and keeps references that follow waiting only for newcomers and messages
     /// on promises. Under load there are always more, so it acts as if its first second were over.
     pub is_hurried: bool,
+    /// A move's hold has set so many calls aside that their links would soon suffer. It is hurried too.
+    pub is_crowded: bool,
     /// A move's hold starts no more one-way messages from other nodes. Its direct senders have finished before it, so
     /// those were on a promise or behind a facet, and there may be no end to them.
     pub is_closed: bool,
