@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use grano_vat::{Cap, Error, ErrorKind, Passage, Payload, Resolver, Responder, Result};
+use grano_vat::{Cap, Error, ErrorKind, Passage, Payload, Resolver, Responder, Result, relay::Undecided};
 use tokio::{
     runtime,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot, watch},
@@ -103,6 +103,8 @@ pub(crate) enum Command {
         responder: Responder,
         room: Room,
         passage: Option<Passage>,
+        /// Present for a one-way message, whose sender counts it until the peer has read it.
+        undecided: Option<Undecided>,
     },
     /// One of their calls has its outcome.
     Answered(Reply, Result<Payload>),
@@ -144,11 +146,12 @@ pub(crate) fn not_sent() -> Error {
 
 impl Command {
     pub fn refuse(self) {
-        if let Self::Call { responder, .. }
-        | Self::Listen { responder, .. }
-        | Self::Withdraw { responder, .. } = self
-        {
-            responder.reply(Err(not_sent()));
+        match self {
+            Self::Call { undecided: Some(undecided), .. } => undecided.unsent(&not_sent()),
+            Self::Call { responder, .. }
+            | Self::Listen { responder, .. }
+            | Self::Withdraw { responder, .. } => responder.reply(Err(not_sent())),
+            _ => {}
         }
     }
 }

@@ -175,7 +175,14 @@ impl Ocapn {
                 Ok((room, session)) => {
                     let args = vec![Value::symbol("fetch"), Value::Bytes(sturdy.swiss.into())];
                     let (to, responder) = (Target::Export(BOOTSTRAP), resolver.into());
-                    session.command(Command::Call { to, args, responder, room, passage: None });
+                    session.command(Command::Call {
+                        to,
+                        args,
+                        responder,
+                        room,
+                        passage: None,
+                        undecided: None,
+                    });
                 }
                 Err(error) => resolver.resolve(Cap::broken(error)),
             }

@@ -12,7 +12,9 @@ use futures_util::{
     future::{BoxFuture, OptionFuture},
     stream,
 };
-use grano_vat::{Call, Cap, Error, ErrorKind, Method, Passage, Payload, Result, Screen, Servant, turn};
+use grano_vat::{
+    Call, Cap, Error, ErrorKind, Method, Passage, Payload, Result, Screen, Servant, relay::Undecided, turn,
+};
 use tokio::sync::Semaphore;
 
 use crate::{
@@ -144,6 +146,7 @@ impl Servant for Proxy {
                 return responder.reply(Ok(payload::null()));
             }
             self.sent.iter().for_each(|sent| sent.add_permits(payload.cost()));
+            let undecided = Undecided::of_turn();
             let (passage, mut prepared) = (Passage::of_turn(), pin!(self.prepare(payload)));
             let prepared = match prepared.as_mut().now_or_never() {
                 Some(prepared) => prepared,
@@ -159,20 +162,28 @@ impl Servant for Proxy {
             };
             let Origin { session, to, gate, awaits_others, .. } = &*self.origin;
             awaits_others.store(false, SeqCst);
-            match prepared {
+            let error = match prepared {
                 Ok((args, room)) => {
-                    session.command(Command::Call { to: *to, args, responder, room, passage })
+                    return session.command(Command::Call {
+                        to: *to,
+                        args,
+                        responder,
+                        room,
+                        passage,
+                        undecided,
+                    });
                 }
-                Err(error) if responder.wants_reply() => responder.reply(Err(error)),
-                Err(error) if error.is_broken() || error.kind() == ErrorKind::Revoked => {}
-                // No screen has seen it. There is nobody to tell, and sending later messages would hide the gap.
-                Err(error) => {
-                    tracing::warn!(peer = %session.locator, %error, "a one-way message broke its reference");
-                    let why = format!("a one-way message could not be sent: {}", error.message());
-                    let why = Error::not_delivered(why);
-                    if !turn::break_reference(&why) {
-                        gate.close(why);
-                    }
+                Err(error) if responder.wants_reply() => return responder.reply(Err(error)),
+                Err(error) => error,
+            };
+            undecided.into_iter().for_each(|it| it.unsent(&error));
+            // No screen has seen it, and sending later messages would hide the gap.
+            if !error.is_broken() && error.kind() != ErrorKind::Revoked {
+                tracing::warn!(peer = %session.locator, %error, "a one-way message broke its reference");
+                let why = format!("a one-way message could not be sent: {}", error.message());
+                let why = Error::not_delivered(why);
+                if !turn::break_reference(&why) {
+                    gate.close(why);
                 }
             }
         })

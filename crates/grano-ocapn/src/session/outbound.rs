@@ -20,10 +20,11 @@ const OWNERS: usize = 2;
 impl Session {
     pub(super) fn obey(&mut self, command: Command) -> Result<(), Violation> {
         match command {
-            Command::Call { to, args, responder, room, passage } => {
+            Command::Call { to, args, responder, room, passage, undecided } => {
                 let args = self.marshal_all(args, !responder.wants_reply());
                 self.ask(to, args, responder, room);
                 passage.into_iter().for_each(|passage| self.keep_until_read(passage));
+                undecided.into_iter().for_each(|it| self.decide_once_read(it));
             }
             Command::Answered(reply, outcome) => self.answered(reply, outcome)?,
             Command::ConfirmRefusal => self.confirm_refusal(),

@@ -34,6 +34,8 @@ impl Session {
                 finish_their_sends(&handle, &party).await;
                 // Those may have brought further objects.
                 finish_our_sends(&handle, &mut senders).await;
+                // So that their senders' counts are exact at the break.
+                handle.catch_up().await;
                 handle.command(Command::Close(reason));
                 drop((handle, party));
                 // Each hears of the break before it is opened.

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use grano_vat::{Gates, Passage};
+use grano_vat::{Gates, Passage, relay::Undecided};
 use tokio::{
     sync::oneshot,
     time::{Instant, sleep},
@@ -33,6 +33,8 @@ const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PER_MESSAGE: usize = 1024;
 /// So many go out even if no pong has come.
 const MOST_HELD: usize = 1 << 16;
+/// So many unread one-way messages take as much memory as one entry of a table.
+const SENDS_PER_CHARGE: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Releases {
@@ -47,6 +49,8 @@ pub(super) struct Releases {
     unread: [HashMap<Gates, (AbortOnDropHandle<()>, Charge)>; 2],
     /// How many of each are one-way.
     unread_sends: [usize; 2],
+    /// Those that their senders are counting. If the session ends first, they are unconfirmed.
+    undecided: [Vec<(Undecided, Option<Charge>)>; 2],
     last_keep_alive: Option<Instant>,
     /// Dropped once that ping has been answered.
     catching_up: Option<(u64, oneshot::Sender<()>)>,
@@ -113,11 +117,22 @@ impl Session {
         }
     }
 
+    /// Tells its sender of the one-way message that was just written, once the peer has read it.
+    pub(super) fn decide_once_read(&mut self, message: Undecided) {
+        if !self.has_pings {
+            return message.arrived();
+        }
+        let unread = &mut self.releases.undecided[1];
+        let charge = unread.len().is_multiple_of(SENDS_PER_CHARGE).then(|| self.handle.budget.charge(0));
+        unread.push((message, charge));
+    }
+
     /// How soon [`Self::flush_releases`] should run.
     pub(super) fn patience(&self) -> Duration {
         let is_quiet = self.imports.ripe() == 0 && self.releases.answers.is_empty() && self.closing.is_none();
         let needs_pong = self.refusals.is_holding() || self.releases.catching_up.is_some();
-        if is_quiet && self.releases.unread[1].is_empty() && !needs_pong { PING_INTERVAL } else { DELAY }
+        let has_unread = !self.releases.unread[1].is_empty() || !self.releases.undecided[1].is_empty();
+        if is_quiet && !has_unread && !needs_pong { PING_INTERVAL } else { DELAY }
     }
 
     pub(super) fn flush_releases(&mut self) {
@@ -133,6 +148,7 @@ impl Session {
             self.releases.pinged += 1;
             self.releases.unread.swap(0, 1);
             self.releases.unread_sends.swap(0, 1);
+            self.releases.undecided.swap(0, 1);
             self.writer.ping(Frame::Ping);
         } else if self.pressure.is_paused() && self.releases.last_keep_alive.is_none_or(is_old) {
             // We are reading neither its pings nor its pong, and must not seem silent.
@@ -145,6 +161,7 @@ impl Session {
         self.releases.ponged = self.releases.pinged;
         self.releases.unread[0].clear();
         self.releases.unread_sends[0] = 0;
+        take(&mut self.releases.undecided[0]).into_iter().for_each(|(message, _)| message.arrived());
         let imports = self.releases.behind_ping.take().unwrap_or_default();
         self.release_now(&imports);
     }

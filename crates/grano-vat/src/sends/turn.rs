@@ -40,7 +40,7 @@ pub(crate) fn end_turn(outer: Option<OneWay>) -> bool {
 }
 
 /// The right to say what became of a one-way message. Dropping it leaves that unconfirmed.
-pub(crate) struct Undecided(Option<Sender>);
+pub struct Undecided(Option<Sender>);
 
 enum Sender {
     Local(Counted),
@@ -48,8 +48,25 @@ enum Sender {
 }
 
 impl Undecided {
+    /// For a method that only passes its message on, and so cannot vouch for its start. Call it before the first wait.
+    ///
+    /// Absent if that message is a call.
+    pub fn of_turn() -> Option<Undecided> {
+        turn::with_turn(Turn::take_undecided)
+    }
+
+    /// It has reached its real target.
+    pub fn arrived(mut self) {
+        self.decide(None);
+    }
+
+    /// It never left.
+    pub fn unsent(mut self, why: &Error) {
+        self.decide(Some(why.for_unsent()));
+    }
+
     /// For one that was forwarded as a call.
-    pub fn answered<T>(mut self, result: &Result<T>) {
+    pub(crate) fn answered<T>(mut self, result: &Result<T>) {
         self.decide(result.as_ref().err().map(loss_of_call));
     }
 
@@ -67,7 +84,7 @@ impl Undecided {
 impl Drop for Undecided {
     fn drop(&mut self) {
         if self.0.is_some() {
-            self.decide(Some(Error::new(ErrorKind::OutcomeUnknown, "its facet has stopped")));
+            self.decide(Some(Error::new(ErrorKind::OutcomeUnknown, "what was passing it on has stopped")));
         }
     }
 }
@@ -105,7 +122,7 @@ impl Turn {
         if why.kind() == ErrorKind::Invalid && self.tally.came.stake.is_one_way() {
             self.target.hosted().into_iter().for_each(|(_, host)| super::report::invalid(host, why));
         }
-        self.take_undecided().into_iter().for_each(|mut it| it.decide(Some(why.for_unsent())));
+        self.take_undecided().into_iter().for_each(|it| it.unsent(why));
     }
 }
 
