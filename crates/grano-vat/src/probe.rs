@@ -69,9 +69,8 @@ pub fn same_session(one: &Cap, other: &Cap) -> bool {
 /// A reference that claims export `id` in the session of `sibling`, which must outlive it. Dropping it releases nothing.
 pub fn forge(sibling: &Cap, id: u64) -> Cap {
     remote(sibling).map_or_else(Cap::broken, |sibling| {
-        // No object has this number, so the handle matches no row.
-        let (session, object) = (sibling.session.clone(), ObjectId(1));
-        Remote::cap(session, ExportId(id), object, None)
+        // No object has this number, so it equals no real reference.
+        Remote::forged(sibling.session.clone(), ExportId(id), ObjectId(1))
     })
 }
 

@@ -31,6 +31,16 @@ fn a_released_identifier_reaches_nothing_when_its_slot_is_reused() {
 }
 
 #[test]
+fn dropping_a_forged_handle_releases_no_real_import_of_its_number() {
+    stage(|s, object| {
+        let id = probe::export_id(&s.cap(object)).unwrap();
+        drop(probe::forge(&s.cap(object), id));
+        s.wait(5.0);
+        assert_eq!((s.is_freed(object), s.try_out(object)), (false, Ok(())));
+    });
+}
+
+#[test]
 fn a_refused_message_leaks_none_of_its_references() {
     stage(|s, object| {
         let (argument, forged) = (s.host(ALICE), s.forge(object, 999));

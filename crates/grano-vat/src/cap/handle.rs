@@ -38,6 +38,8 @@ struct Extras {
     sends: Once<SharedSends>,
     /// Present if it came as one that follows a move.
     following: Option<Arc<Following<Cap>>>,
+    /// No row counts it. See [`forge`](crate::probe::forge).
+    is_forged: bool,
 }
 
 /// Those of all a node's handles. A place is either free, or one handle's.
@@ -88,8 +90,18 @@ impl Remote {
         let table = &session.vat.handle_extras;
         let place = following
             .map_or(0, |it| FOLLOWS | table.add(Extras { following: Some(it), ..Extras::default() }));
-        let remote = Remote { session, export, object, copies: 1.into(), place: place.into() };
-        Cap(Kind::Remote(Handle(Box::leak(Box::new(remote)).into())))
+        Remote { session, export, object, copies: 1.into(), place: place.into() }.into_cap()
+    }
+
+    /// One whose drop releases nothing, even if a real import has that identifier.
+    pub fn forged(session: Arc<Session>, export: ExportId, object: ObjectId) -> Cap {
+        let place = session.vat.handle_extras.add(Extras { is_forged: true, ..Extras::default() });
+        Remote { session, export, object, copies: 1.into(), place: place.into() }.into_cap()
+    }
+
+    #[inline(always)]
+    fn into_cap(self) -> Cap {
+        Cap(Kind::Remote(Handle(Box::leak(Box::new(self)).into())))
     }
 
     #[inline]
@@ -137,8 +149,9 @@ impl Remote {
 impl Drop for Remote {
     fn drop(&mut self) {
         self.forget_inherited();
+        let is_forged = *self.place.get_mut() != 0 && self.extras().is_forged;
         // The endpoint has let go of one that has moved.
-        if self.successor().is_none() {
+        if self.successor().is_none() && !is_forged {
             self.session.vat.command(Command::DropImport(self.import()));
         }
         if let place @ 1.. = *self.place.get_mut() {
