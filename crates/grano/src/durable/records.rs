@@ -100,10 +100,15 @@ pub(super) fn deletion_key(host: &PublicKey, object: &ObjectName) -> Vec<u8> {
     [DELETIONS, &to_bytes(&(host, object))].concat()
 }
 
+/// The prefix of one peer's [`deletion_key`]s.
+pub(super) fn deletions_of(host: &PublicKey) -> Vec<u8> {
+    [DELETIONS, &to_bytes(host)].concat()
+}
+
 /// The prefixes of all that goes with a peer when it moves, apart from its key.
 pub(super) fn belongings(peer: &PublicKey) -> [Vec<u8>; 3] {
     let space = Space::of(peer);
-    [space.all().to_vec(), [DELETIONS, &to_bytes(peer)].concat(), trash_key(space.all())]
+    [space.all().to_vec(), deletions_of(peer), trash_key(space.all())]
 }
 
 /// The prefix of everything that one peer owns.

@@ -329,3 +329,54 @@ async fn one_that_was_only_opened_by_its_ticket_does_not() -> Result<()> {
     assert!(held.key().await.unwrap_err().is_broken());
     Ok(())
 }
+
+struct Handout;
+
+#[grano::object]
+impl Handout {
+    pub async fn hand_itself_to(&mut self, pocket: grano::Ref<Pocket>) -> Result<()> {
+        let this = grano::this::<Self>();
+        pocket.await_signal().await?;
+        pocket.keep(this).await
+    }
+
+    pub fn ping(&self) {}
+}
+
+#[derive(grano::Trace)]
+struct Pocket(#[trace(skip)] Arc<tokio::sync::Notify>, Option<grano::Ref<Handout>>);
+
+#[grano::object]
+impl Pocket {
+    pub async fn await_signal(&self) {
+        self.0.notified().await;
+    }
+
+    pub fn keep(&mut self, it: grano::Ref<Handout>) {
+        self.1 = Some(it);
+    }
+
+    pub async fn ping_it(&self) -> Result<()> {
+        self.1.as_ref().expect("it was kept").ping().await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_its_last_method_hands_out_lives_on_too() -> Result<()> {
+    let (cluster, signal) = (Cluster::in_memory(true).await, Arc::new(tokio::sync::Notify::new()));
+    let (carol, pocket) = (cluster.carol().await, cluster.alice.host(Pocket(signal.clone(), None)));
+    let held = carol.host(Handout);
+    let grant = carol.mint_for(&held.clone().cast::<Note>(), "plan").outright().await?;
+    cluster.node(0).drain().await?;
+    cluster.await_takeover().await;
+    cluster.node(0).undrain();
+    cluster.await_home().await;
+
+    let handing = held.hand_itself_to(grano::testing::give(&cluster.alice, &pocket, &carol).await?);
+    let mut opening = std::pin::pin!(cluster.alice.open::<Note>(grant.ticket()).key());
+    assert!(tokio::time::timeout(Duration::from_secs(2), &mut opening).await.is_err(), "it did not wait");
+    signal.notify_one();
+    opening.await?;
+    handing.await?;
+    pocket.ping_it().await
+}

@@ -46,6 +46,7 @@ mod saved_refs;
 mod senders;
 mod sites;
 mod stopping;
+mod suspensions;
 mod takeovers;
 mod tickets;
 mod unfinished;

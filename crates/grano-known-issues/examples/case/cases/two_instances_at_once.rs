@@ -1,47 +1,51 @@
-//! A facet's last instance is dropped before its next is made, also if its method outlasts its object.
+//! A key has one instance at a time, also if that was given to `mint_for` and another peer has a plain reference to it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 
-use grano::{Fallible, Node, Peer, Ref, Trace};
+use grano::testing::{Network, give};
+use grano::{Contact, Fallible, Node};
 
-use crate::stage::{check, is_control, pause};
-
-#[derive(grano::Data)]
-struct Plan;
-
-#[grano::object]
-impl Plan {}
+use crate::stage::{check, eventually, is_control, secs};
 
 /// Each instance has a copy of the count.
-#[derive(Trace)]
-struct Editor(Option<Ref<Plan>>, #[trace(skip)] Arc<()>);
+struct Note(Arc<()>);
 
 #[grano::object]
-impl Editor {
-    pub async fn linger(&mut self) {
-        let _count = &self.1;
-        pause(if is_control() { 1_000 } else { 15_000 }).await;
+impl Note {
+    pub fn instances(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
     }
 }
 
 pub async fn run() -> Fallible<()> {
-    static HAS_OVERLAPPED: AtomicBool = AtomicBool::new(false);
-    let count = Arc::new(());
-    let restore = move |host: Peer, key: String| {
-        HAS_OVERLAPPED.fetch_or(Arc::strong_count(&count) > 1, SeqCst);
-        let count = count.clone();
-        async move { Ok(Editor(host.load(&key).await.ok(), count)) }
-    };
-    let node = Node::builder().temporary().saved::<Plan>().restore_with(restore).start().await?;
-    let carol = node.peer("carol").await?;
-    carol.create("roof", Plan).await?;
-    let grant = carol.mint::<Editor>("roof").outright().await?;
-    let _lingering = node.transient_peer().open::<Editor>(grant.ticket()).await?.linger();
-    pause(500).await;
+    let (network, count) = (Network::seeded(1), Arc::new(()));
+    let keys = [(); 3].map(|()| network.key());
+    let contact = |index: usize| Contact { key: keys[index].public(), hints: vec!["test.invalid:1".into()] };
+    let builder = |index: usize| Node::builder().key(keys[index].clone()).data_dir(index.to_string());
+    let note = Note(count.clone());
+    let home = builder(0).keepers([contact(1), contact(2)]).restore(move |_| Ok(Note(count.clone())));
+    let (home, mut keepers) = (network.node(home).await?, Vec::new());
+    for index in [1, 2] {
+        keepers.push(network.node(builder(index).keeps_for([contact(0)])).await?);
+    }
+    let ledger = |node: &Node| node.ledger_status().into_iter().find(|it| it.home == keys[0].public());
+    let serves = |node: &Node| ledger(node).is_some_and(|it| it.is_serving);
+    assert!(
+        eventually(secs(40), || keepers.iter().all(|it| ledger(it).is_some_and(|it| it.is_in_step))).await
+    );
 
-    carol.delete::<Plan>("roof").await?;
-    check!(!HAS_OVERLAPPED.load(SeqCst), "its node has two instances of one object");
+    let (carol, alice) = (home.peer("carol").await?, network.peer().await);
+    let note = carol.host(note);
+    let grant = carol.mint_for(&note, "plan").outright().await?;
+    let _held = if is_control() { None } else { Some(give(&carol, &note, &alice).await?) };
+    home.drain().await?;
+    assert!(eventually(secs(40), || keepers.iter().any(serves)).await);
+    home.undrain();
+    assert!(eventually(secs(40), || serves(&home)).await);
+
+    check!(
+        alice.open::<Note>(grant.ticket()).instances().await? == 1,
+        "its node has two instances of one object"
+    );
     Ok(())
 }

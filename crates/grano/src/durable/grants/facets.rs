@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Gates, PublicKey, Result};
 
@@ -28,7 +28,8 @@ pub(in crate::durable) async fn resume_deletions(group: &Group, term: &Arc<Leade
         let (host, object): (PublicKey, ObjectName) = records::from_bytes(&entry?.0)?;
         if let Some(peer) = group.peers().into_iter().find(|peer| peer.key() == host) {
             let tenant = Tenant::of(&peer)?;
-            outcome = outcome.and(tenant.revoke_facets(&tenant.term_in(term)?, &object, &deleted()).await);
+            let term = tenant.term_in(term)?;
+            outcome = outcome.and(tenant.revoke_facets(&term, &object, &deleted(), None).await);
         } else if term.has_removed(&host)? {
             finish(term, &host, &object).await?;
         }
@@ -47,11 +48,14 @@ async fn finish(term: &LeaderTerm, host: &PublicKey, deleted: &ObjectName) -> Re
 
 impl Tenant {
     /// For a deletion that has been saved with its [record](records::deletion_key).
+    ///
+    /// If somebody is waiting, a facet whose last instance is late has its grants suspended with the error `meanwhile`.
     pub async fn revoke_facets(
         self: &Arc<Self>,
         term: &Arc<LeaderTerm>,
         deleted: &ObjectName,
         why: &Error,
+        meanwhile: Option<&Error>,
     ) -> Result<()> {
         let facets = self.facets_with_grants(term, deleted)?;
         let tries = stream::iter(facets).map(|facet| async move {
@@ -59,33 +63,42 @@ impl Tenant {
             let is_lost = |error: &Error| {
                 error.kind() == ErrorKind::Refused || error.message().contains(not_saved(deleted).message())
             };
-            match self.restore_anew(term, &facet).await {
-                Err(error) if is_lost(&error) => self.revoke_all(term, &facet, deleted, why).await,
+            let is_late = self.services().instances.until_late(self.space, &facet);
+            let restored = tokio::select! {
+                biased;
+                restored = self.restore_anew(term, &facet) => restored,
+                Some(why) = is_late.map(|()| meanwhile) => {
+                    return self.suspend(term, &facet, why).await.map(|()| false);
+                }
+            };
+            match restored {
+                Err(error) if is_lost(&error) => self.revoke_all(term, &facet, deleted, why).await.map(|()| true),
                 Err(error) => Err(Error::failed(format!(
                     "{deleted} is deleted, but the grants of {facet} stand until that is restored or refused: {}",
                     error.message()
                 ))),
-                Ok(_) => Ok(()),
+                Ok(_) => Ok(true),
             }
         });
         let outcomes: Vec<_> = tries.buffer_unordered(AT_ONCE).collect().await;
-        outcomes.into_iter().collect::<Result<()>>()?;
-        finish(term, &self.key, deleted).await
+        let are_decided = outcomes.into_iter().collect::<Result<Vec<_>>>()?;
+        if are_decided.contains(&false) { Ok(()) } else { finish(term, &self.key, deleted).await }
     }
 
-    /// Restores the facets among a grant's ancestors that an earlier release minted. No deletion could find them
-    /// until then, and one may have come already.
-    pub async fn check_old_facets(&self, term: &Arc<LeaderTerm>, ancestors: &Gates) -> Result<()> {
-        for (grant, facet) in term.gates.unindexed(ancestors) {
+    /// Restores the facets among a grant's ancestors that a deletion has yet to judge, or that an earlier release
+    /// minted. No deletion could find the latter until then, and one may have come already.
+    pub async fn check_doubted_facets(&self, term: &Arc<LeaderTerm>, ancestors: &Gates) -> Result<()> {
+        for (grant, facet) in term.gates.doubted(ancestors) {
             let Some(host) = self.group.peers().into_iter().find(|it| it.key() == grant.host) else {
                 continue;
             };
             let host = Tenant::of(&host)?;
             match host.object(&host.term_in(term)?, &facet).await {
-                Ok(_) => term.gates.set_unindexed(grant.id, None),
+                Ok(_) => term.gates.set_doubted(grant.id, None),
                 Err(error) if error.kind() == ErrorKind::Refused => {
                     return Err(Error::refused("this ticket was minted under one whose object is gone"));
                 }
+                Err(error) if term.is_in_doubt(&grant.host, &facet)? => return Err(error),
                 // That is no word on this ticket, so the next open asks again.
                 Err(_) => {}
             }

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use grano_vat::{Error, ErrorKind, Gate, Gates, PublicKey, Time, Vat};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::durable::grants::record::GrantKey;
 use crate::durable::leadership::term::LeaderTerm;
@@ -19,6 +20,8 @@ pub(in crate::durable) struct GrantGates {
     rows: Mutex<HashMap<GrantId, Row>>,
     /// By which their expiries were last worked out.
     clocks: Mutex<Option<Clocks>>,
+    /// A deletion has left the rest of its work to the sweep. See `suspension`.
+    pub has_suspended: Notify,
 }
 
 /// One moment on both of the node's clocks. A grant expires by the first, and its gate by the second.
@@ -57,8 +60,9 @@ struct Row {
     host: PublicKey,
     /// See [`needed_instance`](crate::durable::grants::record::GrantRecord::needed_instance).
     instance: Option<u128>,
-    /// The grant's object, if it is a facet whose foundations an earlier release did not record.
-    unindexed: Option<Box<ObjectName>>,
+    /// The grant's object, if it is a facet that may have lost its foundation: an earlier release did not record that,
+    /// or its deletion is unfinished.
+    doubted: Option<Box<ObjectName>>,
     expiry: Option<SystemTime>,
     gate: Weak<Gate>,
     /// Those that it has replaced, which had failed with no revocation. Other nodes may not have heard yet.
@@ -112,7 +116,7 @@ impl GrantGates {
         let earlier = earlier.filter(|gate| gate.strong_count() > 0).collect();
         rows.insert(
             id,
-            Row { host, instance, unindexed: None, expiry: None, gate: Arc::downgrade(&gate), earlier },
+            Row { host, instance, doubted: None, expiry: None, gate: Arc::downgrade(&gate), earlier },
         );
         gate
     }
@@ -155,15 +159,15 @@ impl GrantGates {
     }
 
     /// Says which facet must be restored before the descendants of this grant open, or that none must.
-    pub fn set_unindexed(&self, id: GrantId, facet: Option<ObjectName>) {
-        self.rows.lock().entry(id).and_modify(|row| row.unindexed = facet.map(Box::new));
+    pub fn set_doubted(&self, id: GrantId, facet: Option<ObjectName>) {
+        self.rows.lock().entry(id).and_modify(|row| row.doubted = facet.map(Box::new));
     }
 
     /// Those facets, among the objects of these gates' grants.
-    pub fn unindexed(&self, gates: &Gates) -> Vec<(GrantKey, ObjectName)> {
+    pub fn doubted(&self, gates: &Gates) -> Vec<(GrantKey, ObjectName)> {
         let (ids, rows) =
             (gates.iter().filter_map(|gate| GrantId::of_gate_tag(gate.spec().tag)), self.rows.lock());
-        let facet = |id, row: &Row| Some((GrantKey { host: row.host, id }, *row.unindexed.clone()?));
+        let facet = |id, row: &Row| Some((GrantKey { host: row.host, id }, *row.doubted.clone()?));
         ids.filter_map(|id| facet(id, rows.get(&id)?)).collect()
     }
 

@@ -27,6 +27,7 @@ mod revoke;
 pub(super) mod sharers;
 mod stubs;
 mod survey;
+mod suspension;
 mod tree;
 mod upgrade;
 
@@ -43,6 +44,7 @@ pub(super) use self::parents::{Parents, SavedAccess};
 pub(super) use self::quota::Root;
 pub(super) use self::remote::{RemoteParent, Signet, TenantsNotary, answer_holder, has_ended};
 pub(super) use self::reshares::{all_reshares, reshares};
+pub(super) use self::suspension::suspended;
 pub use self::tree::{GrantTree, GrantTreeEntry};
 pub(super) use self::upgrade::bring_up_to_date;
 use super::slots::Slots;

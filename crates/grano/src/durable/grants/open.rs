@@ -8,6 +8,7 @@ use grano_vat::{Account, Cap, Error, ErrorKind, Gate, GateSpec, Gates, PublicKey
 use super::listing::{self, Standing};
 use super::parents::Parents;
 use super::remote::RemoteParent;
+use super::suspension::was_suspended;
 use crate::durable::grants::gates::orphaned;
 use crate::durable::grants::record::{GrantKey, GrantRecord};
 use crate::durable::leadership::group::Tenant;
@@ -48,7 +49,7 @@ impl Tenant {
             }
             return Err(lost);
         }
-        self.check_old_facets(term, &gate.spec().parents).await?;
+        self.check_doubted_facets(term, &gate.spec().parents).await?;
         match self.object_of(term, &record).await {
             _ if gate.is_closed() => Err(self.refusal(term, key).await?),
             object => object?.through(&gate),
@@ -93,7 +94,7 @@ impl Tenant {
     ) -> Result<Gates> {
         let gates = Gates::default().with(&self.open_gate(term, key).await?)?;
         self.check_instances(term, &gates)?;
-        self.check_old_facets(term, &gates).await?;
+        self.check_doubted_facets(term, &gates).await?;
         Ok(gates)
     }
 
@@ -169,8 +170,12 @@ impl Tenant {
         let memory = term.memory(key.space());
         // Locked before the read: a revocation either finds the gate made here, or has left a
         // closed one, or has already removed the record.
-        let _lock = memory.grants.lock();
-        if let Some(gate) = term.gate_in_use(key).filter(|gate| !self.is_outdated(term, gate)) {
+        let revocations = memory.grants.lock();
+        let is_spent = |gate: &Arc<Gate>| {
+            self.is_outdated(term, gate)
+                || was_suspended(gate, self.services().core.now()) && !revocations.contains_key(&key.id)
+        };
+        if let Some(gate) = term.gate_in_use(key).filter(|gate| !is_spent(gate)) {
             return Ok(Attempt::Done(gate));
         }
         // Before the read too, or a host that is being restored could lend its new tenure to a verdict on the old.
@@ -205,6 +210,8 @@ impl Tenant {
         if let Some(limits) = &record.limits {
             parents = limits.put_on(parents, &self.services().core)?;
         }
+        let is_doubted = self.services().kinds.may_be_facet(&record.object)
+            && (!record.ends_descendants || term.is_in_doubt(&key.host, &record.object)?);
         let spec = GateSpec {
             tenure: Some(tenure),
             expires: None,
@@ -223,8 +230,8 @@ impl Tenant {
         if let Some(date) = record.expiry() {
             term.gates.expire_on(key.id, &gate, date, &self.services().core);
         }
-        if !record.ends_descendants && self.services().kinds.may_be_facet(&record.object) {
-            term.gates.set_unindexed(key.id, Some(record.record.object));
+        if is_doubted {
+            term.gates.set_doubted(key.id, Some(record.record.object));
         }
         Ok(Attempt::Done(gate))
     }

@@ -160,7 +160,7 @@ impl LeaderTerm {
     }
 }
 
-async fn drained(core: &Vat, gates: &[Arc<Gate>]) {
+pub(super) async fn drained(core: &Vat, gates: &[Arc<Gate>]) {
     for gate in gates {
         core.await_revocation(gate).await;
     }

@@ -59,9 +59,10 @@ pub(in crate::durable) async fn run(group: &Arc<Group>, term: &Arc<LeaderTerm>) 
         }
     };
     let deletions = async {
-        let resume = || grants::resume_deletions(group, term);
-        tidy(resume()).await;
-        every(DELETIONS_EVERY, resume).await
+        loop {
+            tidy(grants::resume_deletions(group, term)).await;
+            let _ = tokio::time::timeout(DELETIONS_EVERY, term.gates.has_suspended.notified()).await;
+        }
     };
     tokio::join!(
         memory,

@@ -3,6 +3,7 @@
 //! This belongs to the node rather than to a term, because an instance can outlast its term.
 
 use std::collections::{BTreeMap, HashMap};
+use std::future::pending;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -11,16 +12,19 @@ use grano_vat::{Cap, Gate, Pause, Result, Tenure, WeakCap};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::durable::Services;
 use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::records::{ObjectName, Space};
 use crate::durable::slots::shrink;
+use crate::durable::{Services, within};
 
-/// How many milliseconds an eviction waits for running methods.
-const EVICTION_TRIES: usize = 5000;
+/// An instance whose methods run on for longer than this, once it is to be dropped, is *late*.
+const FOR_METHODS: Duration = Duration::from_secs(5);
+const REVIEW: Duration = Duration::from_millis(1);
 
 /// A hash of a peer's space and a name. Every loaded or minted object has a row, so the name itself is not kept.
 type Key = [u8; 24];
+/// With an instance's serial.
+type Row = (Key, u64);
 
 fn key(space: Space, name: &ObjectName) -> Key {
     let hash = blake3::hash(&space.object(name));
@@ -37,26 +41,37 @@ pub(in crate::durable) struct Instances {
 
 #[derive(Default)]
 struct Register {
-    /// By name and serial.
-    rows: Mutex<BTreeMap<(Key, u64), Instance>>,
+    rows: Mutex<BTreeMap<Row, Instance>>,
     serial: AtomicU64,
-    /// Notified whenever an instance has been dropped.
-    dropped: Notify,
+    /// Notified whenever an instance has been dropped, or is late.
+    changed: Notify,
 }
 
 impl Register {
-    fn under(&self, key: Key) -> Vec<((Key, u64), Instance)> {
+    fn under(&self, key: Key) -> Vec<(Row, Instance)> {
         self.rows.lock().range((key, 0)..=(key, u64::MAX)).map(|(row, it)| (*row, it.clone())).collect()
     }
 
-    async fn until_dropped(&self, row: (Key, u64)) {
+    async fn until(&self, is_so: impl Fn(&BTreeMap<Row, Instance>) -> bool) {
         loop {
-            let dropped = self.dropped.notified();
-            if !self.rows.lock().contains_key(&row) {
+            let changed = self.changed.notified();
+            if is_so(&self.rows.lock()) {
                 return;
             }
-            dropped.await;
+            changed.await;
         }
+    }
+
+    async fn until_dropped(&self, row: Row) {
+        self.until(|rows| !rows.contains_key(&row)).await
+    }
+
+    /// The mark lasts until the result is dropped.
+    fn mark_late(&self, row: Row) -> impl Send {
+        let mark = move |is_late| drop(self.rows.lock().entry(row).and_modify(|it| it.is_late = is_late));
+        mark(true);
+        self.changed.notify_waiters();
+        scopeguard::guard(false, mark)
     }
 }
 
@@ -75,6 +90,8 @@ pub(in crate::durable) fn is_fit(object: &WeakCap, gates: &[Arc<Gate>]) -> bool 
 struct Instance {
     object: WeakCap,
     maker: Maker,
+    /// See [`FOR_METHODS`]. Its successor is waiting.
+    is_late: bool,
     /// That of the term in which it was made.
     tenure: Weak<Tenure>,
 }
@@ -96,13 +113,20 @@ impl Instances {
             Instance {
                 object: object.downgrade().unwrap_or_default(),
                 maker,
+                is_late: false,
                 tenure: Arc::downgrade(&term.tenure),
             },
         );
         object.keep_until_dropped(scopeguard::guard(self.named.clone(), move |named| {
             named.rows.lock().remove(&row);
-            named.dropped.notify_waiters();
+            named.changed.notify_waiters();
         }));
+    }
+
+    /// Completes once a method of the name's last instance has kept the next one waiting for long.
+    pub async fn until_late(&self, space: Space, name: &ObjectName) {
+        let key = key(space, name);
+        self.named.until(|rows| rows.range((key, 0)..=(key, u64::MAX)).any(|(_, it)| it.is_late)).await
     }
 
     /// Returns the number for its grants.
@@ -143,21 +167,43 @@ impl Services {
                 None => self.instances.named.until_dropped(row).await,
                 // Whoever keeps a broken reference must not keep the state, to be dropped at any time.
                 Some(object) if instance.maker == Maker::Node || has_left => {
-                    let Some(pause) = object.pause().map(Arc::new) else { continue };
-                    let try_evicting = |pause: Arc<Pause>| {
-                        let (object, is_in_hand) = (object.clone(), instance.maker == Maker::Program);
-                        self.blocking(move || Ok(evict_unless(&pause, || is_in_hand && may_be_held(&object))))
-                    };
-                    // A facet's own method may be what needs the next instance, as when it deletes its object.
-                    while !try_evicting(pause.clone()).await? && has_left {
-                        // A long poll may be waiting for this very instance, which takes no more calls.
-                        pause.end_reading_calls();
-                    }
+                    // A call that is deleting its facet's object needs some time to answer after that has returned.
+                    let for_readers = if has_left { FOR_METHODS } else { 2 * FOR_METHODS };
+                    self.drop_once_idle(&object, instance.maker, row, for_readers).await?;
                 }
                 Some(_) => {}
             }
         }
         Ok(())
+    }
+
+    async fn drop_once_idle(
+        &self,
+        object: &Cap,
+        maker: Maker,
+        row: Row,
+        for_readers: Duration,
+    ) -> Result<()> {
+        let Some(pause) = object.pause().map(Arc::new) else { return Ok(()) };
+        let (began, mut lateness) = (self.core.now(), None);
+        loop {
+            // First, since its last method may hand it out.
+            let (is_idle, paused) = (pause.is_idle(), pause.clone());
+            if maker == Maker::Program && may_be_held(object)
+                || is_idle && self.blocking(move || Ok(paused.empty())).await?
+            {
+                return Ok(());
+            }
+            let waited = self.core.now() - began;
+            if waited >= FOR_METHODS {
+                lateness.get_or_insert_with(|| self.instances.named.mark_late(row));
+            }
+            if waited >= for_readers {
+                // A long poll may be waiting for this very instance, which takes no more calls.
+                pause.end_reading_calls();
+            }
+            within(&self.runtime, REVIEW, pending::<()>()).await;
+        }
     }
 }
 
@@ -168,16 +214,9 @@ fn may_be_held(object: &Cap) -> bool {
 
 /// Drops an object's state, unless a method keeps hold of it. This blocks.
 pub(in crate::durable) fn evict(object: &Pause) -> bool {
-    evict_unless(object, || false)
-}
-
-/// The same, but an object that `is_spared` is left as it is.
-fn evict_unless(object: &Pause, is_spared: impl Fn() -> bool) -> bool {
-    (0..EVICTION_TRIES).any(|_| {
-        // First, since its last method may hand it out.
-        let is_idle = object.is_idle();
-        is_spared() || is_idle && object.empty() || {
-            std::thread::sleep(Duration::from_millis(1));
+    (0..FOR_METHODS.as_millis() / REVIEW.as_millis()).any(|_| {
+        object.empty() || {
+            std::thread::sleep(REVIEW);
             false
         }
     })

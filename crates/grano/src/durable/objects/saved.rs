@@ -78,7 +78,8 @@ impl Peer {
     ///
     /// Its grants are revoked, with all that came from them. So are those of a facet that can no longer be
     /// restored, if it was last restored with this object, or its key is `key` or starts with `key/`. To find that
-    /// out, each such facet is restored anew, which breaks the references to it.
+    /// out, each such facet is restored anew, which breaks the references to it. If a method of its last instance runs
+    /// on for 5 s, what came from its grants breaks, and opens again only if that restore later succeeds.
     /// After an error some may still stand, so try again.
     ///
     /// Its key cannot be used again, so that no old ticket can ever reach a new object.
@@ -90,9 +91,9 @@ impl Peer {
     pub async fn delete_saved(&self, name: ObjectName) -> Result<bool> {
         let tenant = Tenant::of(self)?;
         let term = tenant.serving().await?;
-        let why = crate::durable::grants::deleted();
+        let (why, meanwhile) = (crate::durable::grants::deleted(), crate::durable::grants::suspended());
         // A call whose own gates this closes still answers.
-        grano_vat::turn::close_own_gates(&why);
+        [&why, &meanwhile].into_iter().for_each(grano_vat::turn::close_own_gates);
         let services = tenant.group.services.clone();
         let patience = term.patience_for_revoking(&services.core);
         let deleting = async move {
@@ -106,7 +107,7 @@ impl Peer {
             let Some(ObjectRecord::Saved { tables, .. }) = term.read(&key)? else {
                 drop(slot);
                 if term.read::<()>(&unfinished)?.is_some() {
-                    tenant.revoke_facets(&term, &name, &why).await?;
+                    tenant.revoke_facets(&term, &name, &why, Some(&meanwhile)).await?;
                 }
                 return Ok(false);
             };
@@ -124,7 +125,7 @@ impl Peer {
             let _ = deletion.map(|committed| committed.send(()));
             term.note_load(&tenant, &name, None);
             drop(slot);
-            tenant.revoke_facets(&term, &name, &why).await?;
+            tenant.revoke_facets(&term, &name, &why, Some(&meanwhile)).await?;
             Ok(true)
         };
         services.finish_within(patience, deleting).await
