@@ -191,10 +191,9 @@ impl Spreading {
             return;
         }
         for _ in 0..LODGERS_PER_TURN {
-            let Some(link) = self.lodgers.arrivals.pop_front() else { break };
-            // One that was queued twice has gone already.
-            if !self.is_away(link)
-                && may_move(link)
+            let is_balanced = |link| self.places.get(&link).is_some_and(|it| it.worker != FIRST);
+            let Some(link) = self.lodgers.next_arrival(is_balanced) else { break };
+            if may_move(link)
                 && let Err(error) = self.give(link, self.lodgers.emptiest(), true, datagrams, sockets)
             {
                 debug!(%error, "cannot start another worker");

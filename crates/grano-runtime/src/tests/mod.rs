@@ -5,7 +5,7 @@ mod crew;
 mod datagrams;
 mod driver;
 mod relay;
-mod support;
+pub(crate) mod support;
 mod threads;
 mod vigils;
 mod websockets;
