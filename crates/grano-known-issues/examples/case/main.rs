@@ -16,6 +16,7 @@ mod cases {
     pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
+    pub mod retirement_strands_ward;
     pub mod running_methods_fill_budget;
     pub mod share_does_not_follow;
     pub mod slow_path_backlog;
@@ -41,10 +42,11 @@ fn main() -> Fallible<()> {
         }
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
+        "retirement_strands_ward" => finish(virtual_time()?, retirement_strands_ward::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
-        "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
+        "two_instances_at_once" => finish(virtual_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }
