@@ -128,6 +128,31 @@ pub enum Way {
     Reshared,
 }
 
+/// Where a tenant is, if it may leave its node: a guest, a nomad, or any that a keeper serves.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Lodging {
+    /// That of its ledger.
+    pub home: usize,
+    /// Present if it can be moved or removed.
+    pub tenant: Option<Id>,
+}
+
+/// How long a peer stays on its node.
+#[derive(Clone, Copy)]
+pub enum Stay {
+    /// It is never removed, and is on its home node.
+    Settled,
+    Lodging(Lodging),
+    /// As long as a short-lived node, which has rules of its own.
+    Visit,
+}
+
+impl Stay {
+    pub fn parts(self) -> (bool, Option<Lodging>) {
+        (matches!(self, Self::Settled), if let Self::Lodging(it) = self { Some(it) } else { None })
+    }
+}
+
 /// How a handle came to be.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Origin {
@@ -360,6 +385,7 @@ pub enum Event {
     Made {
         object: Id,
         is_settled: bool,
+        lodging: Option<Lodging>,
     },
     /// This process's node is the tenant's home.
     Tenant {
@@ -376,6 +402,7 @@ pub enum Event {
     Held {
         handle: Id,
         is_settled: bool,
+        lodging: Option<Lodging>,
     },
     Dropped {
         handle: Id,
@@ -383,6 +410,11 @@ pub enum Event {
     Broke {
         handle: Id,
         failure: Failure,
+    },
+    /// With its break, its holder was told that so many of its one-way messages may not have started.
+    Tallied {
+        handle: Id,
+        lost: u64,
     },
     Sent {
         stamp: Stamp,
@@ -476,6 +508,14 @@ pub enum Event {
     },
     /// This process has begun to serve that node's ledger, or has its lease back.
     Serving {
+        home: usize,
+    },
+    /// This process has begun a try at handing that node's ledger over.
+    HandingOver {
+        home: usize,
+    },
+    /// It has given that try up.
+    Kept {
         home: usize,
     },
     /// This process has lost that node's ledger, without a stop or a hand-over.

@@ -50,7 +50,6 @@ impl Sandbox {
             None => command.args(["python3", "-Bu"]).arg(source("scripts").join(&test.file)),
         };
         command.env("GRANO", self.built.join("grano")).env("PROBE", self.built.join("examples/probe"));
-        command.env("AUDIT", self.built.join("examples/audit"));
         command.env_remove("GRANO_CONFIG").env_remove("GRANO_ADMIN").env_remove("GRANO_LOG");
         command.current_dir(&folder).env("TMPDIR", folder.path());
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);

@@ -178,7 +178,8 @@ fn hand_off_order(
         let holder = &giver.holders[0];
         let is_cut_off = |host: Process| history.was_disturbed(&[holder.process.node, host.node], first);
         let may_have_broken = !is_calm(history, first)
-            && (!holder.is_settled || handle.deliveries().any(|(_, delivery)| is_cut_off(delivery.host)));
+            && (!history.has_stayed(holder, first)
+                || handle.deliveries().any(|(_, delivery)| is_cut_off(delivery.host)));
         // Another handle to the object may be a hand-off that was never completed.
         let is_another = handle.follows == Some(given_after);
         let never_worked = is_another && !is_calm(history, first) && giver.deliveries().next().is_none();
@@ -247,8 +248,10 @@ fn is_needless(history: &History, handle: &Handle, at: Time, failure: &Failure) 
             && !it.wants_reply
             && it.failure().is_some_and(|(seen, _)| seen == at)
     };
-    let is_shut =
-        || handle.messages.iter().any(is_refused_send) && history.may_be_shut(&handle.authority, at);
+    let is_shut = || {
+        handle.messages.iter().any(is_refused_send)
+            && history.may_be_shut(&handle.authority, handle.holders.first(), at)
+    };
     let has_no_excuse = || is_undisturbed(history, handle, at) || should_have_worked(history, handle, at);
     is_calm(history, at) || needs_a_cause || has_no_excuse() && !is_shut()
 }
@@ -259,17 +262,20 @@ fn should_have_worked(history: &History, handle: &Handle, at: Time) -> bool {
         Origin::Passed(source) | Origin::Returned(source) => Some(&history.handles[&source.handle]),
         _ => None,
     });
+    let first_failure = handle.failures().map(|(at, _)| at).fold(at, Time::min);
     let is_sound = |it: &Handle| {
-        let is_host_settled = history.objects.get(&it.authority.object).is_some_and(|it| it.host.is_settled);
+        let has_stayed = |peer| history.has_stayed(peer, first_failure);
+        let mut tenants = it.authority.makers().chain([it.authority.tenant]).chain(it.relayed_by);
         // A source that had failed is judged by itself.
         let has_failed = !std::ptr::eq(it, handle) && it.failures().any(|(seen, _)| seen <= at + SLACK);
-        is_host_settled
-            && it.holders.first().is_some_and(|holder| holder.is_settled)
+        history.objects.get(&it.authority.object).is_some_and(|object| has_stayed(&object.host))
+            && it.holders.first().is_some_and(has_stayed)
+            && tenants.all(|tenant| history.is_in_place(tenant, first_failure))
             && !matches!(it.origin, Origin::Redeemed { .. } | Origin::Forged)
             && !has_failed
     };
-    let first_failure = handle.failures().map(|(at, _)| at).fold(at, Time::min);
-    handle.proven().is_none() && history.is_steady(first_failure) && sources.all(is_sound)
+    let nodes = Vec::from_iter(0..history.nodes);
+    handle.proven().is_none() && !history.was_disturbed(&nodes, first_failure) && sources.all(is_sound)
 }
 
 /// Whether its holder had seen a break by `at` that is itself a violation. What follows from that is no further one.
@@ -289,8 +295,8 @@ pub fn is_undisturbed(history: &History, handle: &Handle, at: Time) -> bool {
     let ends = handle.failures().filter(|(_, failure)| failure.kind != ErrorKind::Overloaded);
     let first_failure = ends.map(|(at, _)| at).fold(at, Time::min);
     handle.proven().is_some_and(|proven| proven < first_failure)
-        && object.host.is_settled
-        && holder.is_settled
+        && history.has_stayed(&object.host, first_failure)
+        && history.has_stayed(holder, first_failure)
         && !history.was_disturbed(&[holder.process.node, object.host.process.node], first_failure)
         && !history.may_have_lost_a_gate(&handle.authority, first_failure)
 }

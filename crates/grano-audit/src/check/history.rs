@@ -6,10 +6,10 @@ use grano::{ErrorKind, Identity};
 
 use super::BRIEF_OUTAGE;
 use super::ends::End;
-use super::whereabouts::Move;
+use super::whereabouts::{HandOver, Move};
 use crate::record::{
-    ArchiveEvent, Authority, Entry, Event, Failure, Fault, Id, Origin, PostEvent, Process, Seen, Stamp,
-    TillEvent, Time, Traffic,
+    ArchiveEvent, Authority, Entry, Event, Failure, Fault, Id, Lodging, Origin, PostEvent, Process, Seen,
+    Stamp, TillEvent, Time, Traffic,
 };
 
 pub struct Delivery {
@@ -70,6 +70,7 @@ impl Message {
 pub struct Holder {
     pub process: Process,
     pub is_settled: bool,
+    pub lodging: Option<Lodging>,
     pub since: Time,
 }
 
@@ -81,6 +82,8 @@ pub struct Handle {
     pub holders: Vec<Holder>,
     pub dropped: Option<Time>,
     pub broke: Option<(Time, Failure)>,
+    /// When its holder was given its count of lost one-way messages, and that count.
+    pub tally: Option<(Time, u64)>,
     pub messages: Vec<Message>,
     pub identities: Vec<(Time, Identity)>,
     /// The next message on a handle that was equal to its giver's.
@@ -186,6 +189,8 @@ pub struct History {
     pub revocations: HashMap<Id, Vec<Revocation>>,
     /// When a process began to serve a home's ledger.
     pub servings: Vec<(Time, Process, usize)>,
+    /// Each try at handing a ledger over.
+    pub hand_overs: Vec<HandOver>,
     pub ends: Vec<(Time, End)>,
     pub outages: Vec<Outage>,
     pub tills: HashMap<Id, Vec<(Time, Process, TillEvent)>>,
@@ -233,14 +238,14 @@ impl History {
     }
 
     fn add(&mut self, Entry { at, by, event }: Entry, frozen: &mut Frozen) {
-        let holder = |is_settled| Holder { process: by, is_settled, since: at };
+        let holder = |is_settled, lodging| Holder { process: by, is_settled, lodging, since: at };
         match event {
             Event::Till(till, event) => self.tills.entry(till).or_default().push((at, by, event)),
             Event::Post(trays, event) => self.posts.entry(trays).or_default().push((at, event)),
             Event::Receiving { letter } => _ = self.receivers.insert((letter, at), by),
             Event::Archive(id, event) => self.archives.entry(id).or_default().push((at, event)),
-            Event::Made { object, is_settled } => {
-                self.objects.insert(object, Object { host: holder(is_settled), freed: None });
+            Event::Made { object, is_settled, lodging } => {
+                self.objects.insert(object, Object { host: holder(is_settled, lodging), freed: None });
             }
             Event::Freed { object } => self.objects.get_mut(&object).expect("it was made").freed = Some(at),
             Event::Issued { handle, authority, origin } => {
@@ -252,6 +257,7 @@ impl History {
                     holders,
                     dropped,
                     broke,
+                    tally: None,
                     messages,
                     identities,
                     follows,
@@ -259,7 +265,10 @@ impl History {
                 };
                 self.handles.insert(handle, new);
             }
-            Event::Held { handle, is_settled } => self.handle(handle).holders.push(holder(is_settled)),
+            Event::Held { handle, is_settled, lodging } => {
+                self.handle(handle).holders.push(holder(is_settled, lodging))
+            }
+            Event::Tallied { handle, lost } => self.handle(handle).tally = Some((at, lost)),
             Event::Dropped { handle } => self.handle(handle).dropped = Some(at),
             Event::Broke { handle, failure } => self.handle(handle).broke = Some((at, failure)),
             Event::Sent { stamp, wants_reply } => {
@@ -314,7 +323,14 @@ impl History {
                 all.find(|it| it.by == by && it.ended.is_none()).expect("it began").ended =
                     Some((at, outcome));
             }
-            Event::Serving { home } => self.servings.push((at, by, home)),
+            Event::Serving { home } => {
+                self.servings.push((at, by, home));
+                self.end_hand_overs(at, |it| it.home == home && it.by != by);
+            }
+            Event::HandingOver { home } => {
+                self.hand_overs.push(HandOver { by, home, began: at, ended: None })
+            }
+            Event::Kept { home } => self.end_hand_overs(at, |it| it.home == home && it.by == by),
             Event::TermEnded { home } => self.ends.push((at, End::Term { home })),
             Event::LinkEnded { with } => self.ends.push((at, End::Link { by, with })),
             Event::Closed { gate } => {
@@ -355,6 +371,10 @@ impl History {
             Event::Drained => self.last = at,
             Event::Ended => (self.ended, self.last) = (Some(at), at),
         }
+    }
+
+    fn end_hand_overs(&mut self, at: Time, is_over: impl Fn(&HandOver) -> bool) {
+        self.hand_overs.iter_mut().filter(|it| is_over(it)).for_each(|it| keep_earliest(&mut it.ended, at));
     }
 
     fn end_revocation(&mut self, gate: Id, by: Process, at: Time) {

@@ -116,7 +116,10 @@ fn certificates(
         if !was_live || history.may_be_closed(&giver.authority, good_until) {
             continue;
         }
-        let object = history.objects.get(&giver.authority.object).filter(|object| object.host.is_settled);
+        let object = history
+            .objects
+            .get(&giver.authority.object)
+            .filter(|object| history.has_stayed(&object.host, good_until));
         let Some(Object { host, freed }) = object else { continue };
         let host_stops = history.death(host.process).is_some();
         if freed.is_some_and(|freed| freed < good_until) && !host_stops {
@@ -129,7 +132,7 @@ fn certificates(
                 // On its host's node a reference comes home by its export's number, and needs no certificate.
                 at < good_until
                     && holder.process != host.process
-                    && holder.is_settled
+                    && history.has_stayed(holder, at)
                     && !history.was_disturbed(&nodes, at)
                     && !history.may_have_lost_a_gate(&giver.authority, at)
             })

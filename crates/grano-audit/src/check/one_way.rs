@@ -1,4 +1,5 @@
-//! The promise that a one-way message arrives unless its reference breaks or is revoked, and that no move drops one.
+//! The promise that a one-way message arrives unless its reference breaks or is revoked, that its sender's count
+//! then includes it, and that no move drops one.
 
 use std::collections::{HashMap, HashSet};
 
@@ -19,6 +20,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         }
     }
     for (&id, handle) in &history.handles {
+        check_tally(history, id, handle, &calls, verdict);
         for (message, seq) in handle.messages.iter().zip(0..) {
             let due = message.sent + history.lease;
             if !message.is_accepted_send()
@@ -46,6 +48,28 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
 }
 
+/// No fault, move or revocation excuses a loss that its sender was not told of.
+fn check_tally(history: &History, id: Id, handle: &Handle, calls: &HashSet<Stamp>, verdict: &mut Verdict) {
+    let Some((told, counted)) = handle.tally else { return };
+    // A kill may have come between the last one's record and that of its refusal.
+    let has_died = handle.holders.iter().any(|holder| history.death(holder.process).is_some());
+    let judged = handle.messages.iter().zip(0..).take(handle.messages.len().saturating_sub(has_died.into()));
+    let is_missing = |&(it, seq): &(&Message, u32)| {
+        it.is_accepted_send()
+            && it.sent < told
+            && it.deliveries.is_empty()
+            && !calls.contains(&Stamp { handle: id, seq })
+    };
+    let missing = judged.filter(is_missing).count();
+    verdict.count("one-way messages that had to be in a count", missing);
+    if missing as u64 > counted {
+        let what = format!(
+            "handle {id}: {missing} one-way messages never came, and its holder was told of {counted}"
+        );
+        verdict.breach(Rule::Lost, what);
+    }
+}
+
 /// Its holder's process, and its object's tenant.
 fn ends(handle: &Handle) -> (Option<Process>, Id) {
     (handle.holders.first().map(|holder| holder.process), handle.authority.tenant)
@@ -64,21 +88,21 @@ enum Cut {
 /// All that can have broken the reference in that time. Nothing, if it had yet to work, or if a fault can have.
 fn planned_cut(history: &History, handle: &Handle, sent: Time, due: Time) -> Option<Cut> {
     let (authority, host) = (&handle.authority, handle.deliveries().next()?.1.host);
-    let holder = handle.holders.first().filter(|holder| holder.is_settled)?.process;
+    let holder = handle.holders.first().filter(|holder| history.has_stayed(holder, due))?.process;
     handle.proven().filter(|&proven| proven < sent && history.homes.contains_key(&authority.tenant))?;
 
-    // A move finishes the messages for its own tenant. Those that only pass its gates break with them.
-    let others =
-        |gates: &[Gate]| gates.iter().copied().filter(|gate| gate.maker != authority.tenant).collect();
-    let of_others = Authority {
-        gates: others(&authority.gates),
-        guards: others(&authority.guards),
-        ..Authority::default()
-    };
+    // A move finishes the messages for its own tenant, and those through its grants. Its other gates just break.
+    let is_others = |gate: &Gate| gate.maker != authority.tenant;
+    let is_grant = |gate: &Gate| history.gates.get(&gate.id).is_some_and(|it| it.minter.is_some());
+    let (grants, gates): (Vec<_>, _) = authority.gates.iter().copied().filter(is_others).partition(is_grant);
+    let guards = authority.guards.iter().copied().filter(is_others).collect();
+    let of_others = Authority { gates, guards, ..Authority::default() };
+    let tenants: Vec<_> = grants.iter().map(|grant| grant.maker).chain([authority.tenant]).collect();
     if [sent, due].into_iter().any(|at| history.may_have_lost_a_gate(&of_others, at)) {
         return None;
     }
-    let homes = history.homes_of(authority.tenant, sent.saturating_sub(history.time_to_break()), due);
+    let since = sent.saturating_sub(history.time_to_break());
+    let homes: Vec<_> = tenants.iter().flat_map(|&tenant| history.homes_of(tenant, since, due)).collect();
     let mut nodes = vec![holder.node, host.node];
     nodes.extend(homes.iter().flat_map(|&home| history.members(home)));
     let is_clean_stop = |it: &Outage| {
@@ -89,9 +113,12 @@ fn planned_cut(history: &History, handle: &Handle, sent: Time, due: Time) -> Opt
         return faults.into_iter().all(is_clean_stop).then_some(Cut::Stop);
     }
     // One that was still waiting when the audit was cut short has dropped nothing.
-    let has_moved = history.may_have_been_cut(authority.tenant, sent, due)
-        && history.tries(authority.tenant, sent, due).any(|it| it.ended.is_some())
-        || homes.iter().any(|&home| history.was_handed_back(home, due));
+    let was_cut = |&tenant: &Id| {
+        history.may_have_been_cut(tenant, sent, due)
+            && history.tries(tenant, sent, due).any(|it| it.ended.is_some())
+    };
+    let has_moved =
+        tenants.iter().any(was_cut) || homes.iter().any(|&home| history.was_handed_back(home, due));
     Some(if has_moved { Cut::Move } else { Cut::None })
 }
 

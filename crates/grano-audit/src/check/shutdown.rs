@@ -47,7 +47,11 @@ fn orderly_leave(history: &History, gate: Id, handle: &Handle, nodes: [usize; 2]
 
 /// The one-way messages that the holder's node had accepted when it shut down.
 fn owed_sends(history: &History, handle: &Handle, holder: &Holder) -> Option<Vec<usize>> {
-    let host = &history.objects.get(&handle.authority.object).filter(|it| it.host.is_settled)?.host;
+    let host = &history
+        .objects
+        .get(&handle.authority.object)
+        .filter(|it| history.has_stayed(&it.host, left(history, handle)))?
+        .host;
     let nodes = [holder.process.node, host.process.node];
     let began = orderly_leave(history, handle.authority.gates.first()?.id, handle, nodes)?;
     let is_owed = |message: &Message| message.is_accepted_send() && message.sent < began;
@@ -56,7 +60,8 @@ fn owed_sends(history: &History, handle: &Handle, holder: &Holder) -> Option<Vec
 
 /// The calls whose methods had returned when the host's node shut down, since the next had started.
 fn owed_replies(history: &History, handle: &Handle, holder: &Holder) -> Option<Vec<usize>> {
-    let host = handle.deliveries().next().filter(|_| holder.is_settled)?.1.host;
+    let host =
+        handle.deliveries().next().filter(|_| history.has_stayed(holder, left(history, handle)))?.1.host;
     let began = orderly_leave(history, handle.authority.tenant, handle, [holder.process.node, host.node])?;
     let last = handle.deliveries().filter(|(_, delivery)| delivery.at < began).last()?.0;
     Some((0..last).filter(|&seq| !handle.messages[seq].deliveries.is_empty()).collect())
@@ -64,7 +69,10 @@ fn owed_replies(history: &History, handle: &Handle, holder: &Holder) -> Option<V
 
 /// What its visiting host's stop counted, and how many one-way messages on this working reference never started.
 fn count_and_loss(history: &History, handle: &Handle, holder: &Holder) -> Option<(usize, usize)> {
-    let (tenant, proven) = (handle.authority.tenant, handle.proven().filter(|_| holder.is_settled)?);
+    let (tenant, proven) = (
+        handle.authority.tenant,
+        handle.proven().filter(|_| history.has_stayed(holder, left(history, handle)))?,
+    );
     orderly_leave(history, tenant, handle, [holder.process.node, handle.deliveries().next()?.1.host.node])?;
     let is_dropped = |it: &&Message| it.is_accepted_send() && it.sent > proven && it.deliveries.is_empty();
     Some((history.gates[&tenant].unfinished, handle.messages.iter().filter(is_dropped).count()))

@@ -3,8 +3,8 @@
 use grano::ErrorKind;
 
 use super::SLACK;
-use super::history::History;
-use crate::record::{Authority, Failure, Id, Process, SECOND, Time};
+use super::history::{History, Holder};
+use crate::record::{Authority, Failure, Id, Lodging, Process, SECOND, Time};
 
 /// How long after its cut a move hands its ledger over.
 const LAST_COMMIT: Time = 8 * SECOND;
@@ -15,6 +15,15 @@ pub struct Move {
     pub to: usize,
     pub began: Time,
     pub ended: Option<(Time, Result<(), Failure>)>,
+}
+
+/// One try at handing a ledger to another member.
+pub struct HandOver {
+    pub by: Process,
+    pub home: usize,
+    pub began: Time,
+    /// When it was given up, or another member served.
+    pub ended: Option<Time>,
 }
 
 /// What keeps a gate or a guard open: a revocable reference's maker, or a grant's ledger.
@@ -40,13 +49,28 @@ impl History {
             || self.gatekeepers(authority, at).into_iter().any(may_have_failed)
     }
 
-    /// Whether no node has had a fault lately that can break a link, and no tenant or ledger has been changing places.
-    pub fn is_steady(&self, at: Time) -> bool {
-        let (since, nodes) = (at.saturating_sub(self.time_to_break()), Vec::from_iter(0..self.nodes));
-        let is_away = |home| self.is_being_handed_back(home, at) || self.was_handed_back(home, at);
-        !self.was_disturbed(&nodes, at)
-            && !nodes.iter().copied().any(is_away)
-            && self.moves.keys().all(|&tenant| self.tries(tenant, since, at).next().is_none())
+    /// Whether a reference's holder, or an object's host, was still on that node at `at`, for all that is recorded.
+    pub fn has_stayed(&self, peer: &Holder, at: Time) -> bool {
+        let Some(Lodging { home, tenant }) = peer.lodging else { return peer.is_settled };
+        let may_have_left = |tenant| {
+            self.gates.get(&tenant).and_then(|it| it.closing).is_some_and(|removal| removal <= at)
+                || self.may_have_been_cut(tenant, peer.since, at)
+                || self.homes_of(tenant, peer.since, peer.since).iter().any(|&its| its != home)
+        };
+        // A keeper's peers end with its term.
+        let may_have_ended = || {
+            self.was_disturbed_between(&self.members(home), peer.since, at)
+                || self.was_handing_over(home, peer.since.saturating_sub(self.time_to_break()), at)
+        };
+        !tenant.is_some_and(may_have_left) && (peer.process.node == home || !may_have_ended())
+    }
+
+    /// Whether neither this tenant nor its ledger has been changing places lately.
+    pub fn is_in_place(&self, tenant: Id, at: Time) -> bool {
+        let since = at.saturating_sub(self.time_to_break());
+        let is_moving = |home| self.was_handing_over(home, since, at) || self.was_handed_back(home, at);
+        self.tries(tenant, since, at).next().is_none()
+            && !self.homes_of(tenant, since, at).into_iter().any(is_moving)
     }
 
     /// Whether faults can have ended a term of that ledger at `at`. Those of one keeper that does not serve cannot.
@@ -72,23 +96,23 @@ impl History {
         })
     }
 
-    /// Whether a try at moving the maker of one of its gates can have had a one-way message refused at `at`.
-    /// Its sender may take a lease to hear that the try is over.
-    pub fn may_be_shut(&self, authority: &Authority, at: Time) -> bool {
+    /// Whether a try at moving its holder, its host or the maker of one of its gates can have had a one-way message
+    /// refused at `at`. Its sender may take a lease to hear that the try is over.
+    pub fn may_be_shut(&self, authority: &Authority, holder: Option<&Holder>, at: Time) -> bool {
         let since = at.saturating_sub(self.lease);
         let is_going_back =
-            |keeper| matches!(keeper, Gatekeeper::Ledger(home) if self.is_being_handed_back(home, at));
-        authority.makers().any(|maker| self.tries(maker, since, at).next().is_some())
+            |keeper| matches!(keeper, Gatekeeper::Ledger(home) if self.was_handing_over(home, since, at));
+        let ends = holder.and_then(|it| it.lodging?.tenant).into_iter().chain([authority.tenant]);
+        authority.makers().chain(ends).any(|maker| self.tries(maker, since, at).next().is_some())
             || self
                 .gatekeepers(&Authority { guards: Vec::new(), ..authority.clone() }, at)
                 .into_iter()
                 .any(is_going_back)
     }
 
-    /// No try at a hand-back is recorded. A keeper makes them for as long as it serves a ledger whose home it reaches.
-    fn is_being_handed_back(&self, home: usize, at: Time) -> bool {
-        let server = self.servings.iter().rfind(|&&(since, _, ledger)| ledger == home && since <= at);
-        server.is_some_and(|(_, server, _)| server.node != home)
+    fn was_handing_over(&self, home: usize, from: Time, until: Time) -> bool {
+        let mut begun = self.hand_overs.iter().filter(|it| it.home == home && it.began <= until);
+        begun.any(|it| it.ended.into_iter().chain(self.death(it.by)).all(|end| from < end))
     }
 
     /// The tries at moving a tenant that were under way between these times.

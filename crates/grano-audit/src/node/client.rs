@@ -18,7 +18,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use super::handle::{Gift, Handle};
 use super::objects::{Cell, Desk};
 use super::{DESKS, Phase, Spec, TENANTS, moving, sharing};
-use crate::record::{Authority, Event, Gate, Id, Origin, log, new_id};
+use crate::record::{Authority, Event, Gate, Id, Lodging, Origin, Stay, log, new_id};
 
 /// A ticket, and what it should open.
 #[derive(Clone, grano::Data)]
@@ -102,8 +102,15 @@ pub fn has_reached(phase: Phase) -> bool {
     client().spec.folder.has_reached(phase)
 }
 
-pub fn is_settled(peer: &Peer) -> bool {
-    peer.home() == Some(client().node) && peer.name().is_some_and(|name| name.starts_with("tenant"))
+pub fn stay_of(peer: &Peer) -> Stay {
+    let tenant = match peer.name().and_then(|name| name.split_once('-')) {
+        Some(("tenant", _)) if peer.home() == Some(client().node) => return Stay::Settled,
+        Some(("tenant", _)) => None,
+        Some(("guest" | "nomad", id)) => id.parse().ok(),
+        _ => return Stay::Visit,
+    };
+    let home = (0..spec().relays.len()).find(|&node| peer.home() == Some(super::key(node).public()));
+    home.map_or(Stay::Visit, |home| Stay::Lodging(Lodging { home, tenant }))
 }
 
 pub fn any_counter() -> Option<Counter> {
@@ -202,7 +209,7 @@ async fn start_references() {
 pub fn make(counter: &Counter) -> Handle {
     let object = new_id();
     let authority = Authority::of(object, counter.tenant);
-    Handle::obtain(authority, Origin::Made, true, || counter.desk.make(object).into_ref())
+    Handle::obtain(authority, Origin::Made, Stay::Settled, || counter.desk.make(object).into_ref())
 }
 
 /// Some of these are never revoked, so that only their holders keep the gate.
@@ -221,7 +228,7 @@ fn outlast(delay: Duration) -> Duration {
 }
 
 fn open(pass: &Pass, ticket: &Ticket, origin: Origin) -> Handle {
-    Handle::obtain(pass.authority.clone(), origin, true, || me().open::<Cell>(ticket).into_ref())
+    Handle::obtain(pass.authority.clone(), origin, Stay::Settled, || me().open::<Cell>(ticket).into_ref())
 }
 
 fn spread(pass: Pass) {
@@ -337,7 +344,7 @@ pub fn impersonate(cell: &Ref<Cell>, authority: Authority) {
         for guess in [id, id + 1, new_id(), id] {
             if probe::export_id(desk.as_cap()).is_some() {
                 let forge = || Ref::from_cap(probe::forge(desk.as_cap(), guess));
-                Handle::obtain(authority.clone(), Origin::Forged, true, forge).try_once();
+                Handle::obtain(authority.clone(), Origin::Forged, Stay::Settled, forge).try_once();
             }
             sleep(millis_below(2000)).await;
         }

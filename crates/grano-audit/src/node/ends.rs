@@ -1,4 +1,4 @@
-//! Records the end of each link and term. A holder who has dropped her reference hears of neither, so these come
+//! Records the end of each link and term, and each try at a hand-over. No holder need hear of these, so they come
 //! from the nodes' log.
 
 use std::io::{self, Write};
@@ -18,12 +18,18 @@ impl Log {
     }
 
     /// An end that a stop or a hand-over has planned must lose nothing, and so is left out.
-    fn end(&self, line: &str) -> Option<Event> {
+    fn event(&self, line: &str) -> Option<Event> {
         let member = |after| {
             let (_, rest) = line.split_once(after)?;
             self.members.iter().position(|key| rest.starts_with(key))
         };
-        if ["shut down", "handed over", "hand over", "was idle"].iter().any(|planned| line.contains(planned))
+        if let Some(home) = member("is trying to pass a ledger on home=") {
+            return Some(Event::HandingOver { home });
+        } else if line.contains("the ledger stays here for now") {
+            return member(" home=").map(|home| Event::Kept { home });
+        } else if ["shut down", "handed over", "hand over", "was idle"]
+            .iter()
+            .any(|planned| line.contains(planned))
         {
             return None;
         }
@@ -34,7 +40,7 @@ impl Log {
 
 impl Write for &Log {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        self.end(&String::from_utf8_lossy(line)).into_iter().for_each(log);
+        self.event(&String::from_utf8_lossy(line)).into_iter().for_each(log);
         io::stderr().write_all(line).map(|()| line.len())
     }
 

@@ -13,7 +13,7 @@ use super::ballast::Ballast;
 use super::client::{self, Counter, Pass, any_counter, millis_below, noted, roll};
 use super::identity;
 use super::objects::{Cell, Voucher, me};
-use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, log, new_id, now, span};
+use crate::record::{Authority, Event, Id, Origin, Seen, Stamp, Stay, log, new_id, now, span};
 
 /// How many times a reference is derived or passed on, at most.
 const DEEPEST: u32 = 4;
@@ -42,7 +42,7 @@ impl Gift {
     /// The same, without asking to keep it.
     pub fn borrow(self) -> Handle {
         self.ballast.weigh(Stamp { handle: self.handle, seq: 0 });
-        Handle::hold(self.handle, self.cell, self.authority, self.depth, client::is_settled(&me()))
+        Handle::hold(self.handle, self.cell, self.authority, self.depth, client::stay_of(&me()))
     }
 }
 
@@ -51,7 +51,7 @@ pub struct Handle {
     pub next: Stamp,
     pub authority: Authority,
     depth: u32,
-    is_settled: bool,
+    stay: Stay,
     watcher: JoinHandle<()>,
 }
 
@@ -87,20 +87,20 @@ fn padding(stamp: Stamp, rarity: u64, most: u64) -> Vec<u8> {
 }
 
 impl Handle {
-    pub fn obtain(
-        authority: Authority,
-        origin: Origin,
-        is_settled: bool,
-        get: impl FnOnce() -> Ref<Cell>,
-    ) -> Self {
-        Self::hold(issue(&authority, origin), get(), authority, 0, is_settled)
+    pub fn obtain(authority: Authority, origin: Origin, stay: Stay, get: impl FnOnce() -> Ref<Cell>) -> Self {
+        Self::hold(issue(&authority, origin), get(), authority, 0, stay)
     }
 
-    pub fn hold(handle: Id, cell: Ref<Cell>, authority: Authority, depth: u32, is_settled: bool) -> Self {
-        log(Event::Held { handle, is_settled });
+    pub fn hold(handle: Id, cell: Ref<Cell>, authority: Authority, depth: u32, stay: Stay) -> Self {
+        let (is_settled, lodging) = stay.parts();
+        log(Event::Held { handle, is_settled, lodging });
         let broken = cell.broken();
-        let watcher = tokio::spawn(async move { log(Event::Broke { handle, failure: broken.await.into() }) });
-        Self { cell, next: Stamp { handle, seq: 0 }, authority, depth, is_settled, watcher }
+        let watcher = tokio::spawn(async move {
+            let why = broken.await;
+            log(Event::Tallied { handle, lost: why.lost().total() });
+            log(Event::Broke { handle, failure: why.into() })
+        });
+        Self { cell, next: Stamp { handle, seq: 0 }, authority, depth, stay, watcher }
     }
 
     pub fn try_once(mut self) {
@@ -300,7 +300,7 @@ impl Handle {
             let outcome = promise.await.map(|_| None).map_err(Into::into);
             log(Event::Answered { stamp, outcome });
         });
-        Self::hold(handle, cell, authority, self.depth + 1, self.is_settled)
+        Self::hold(handle, cell, authority, self.depth + 1, self.stay)
     }
 
     pub fn itself(&mut self) -> Self {
@@ -367,7 +367,7 @@ impl Handle {
             Err(error) if error.kind() == ErrorKind::Overloaded => log_answer(stamp, Err(error)),
             _ => {}
         }));
-        Self::hold(handle, promise.into_ref(), authority, self.depth + 1, self.is_settled)
+        Self::hold(handle, promise.into_ref(), authority, self.depth + 1, self.stay)
     }
 
     /// Passes a new object in, which the host then uses for `length`.

@@ -9,7 +9,7 @@ use grano_vat::untyped::{AsCap, Raw};
 use super::client::{self, Pass, any_counter, roll};
 use super::handle::Handle;
 use super::sharing::persist;
-use crate::record::{Authority, Origin};
+use crate::record::{Authority, Origin, Stay};
 
 /// `share` is the very reference that a membrane was made for.
 pub async fn rearrange(mut share: Handle, length: Duration) -> Option<()> {
@@ -90,7 +90,7 @@ async fn ask_the_host_to_wash(mut share: Handle) -> Option<()> {
     // On the sharer's node this would be the sharer's own request, and on the host's there is nobody to ask.
     if !Ref::is_local(&folder) && !Ref::is_local(&cell) {
         let washed = || Ref::from_cap(probe::take_gates_off(client::me().raw(), cell.as_cap()));
-        Handle::obtain(document.authority.clone(), Origin::Forged, true, washed).try_once();
+        Handle::obtain(document.authority.clone(), Origin::Forged, Stay::Settled, washed).try_once();
     }
     Some(())
 }

@@ -49,7 +49,8 @@ impl Cell {
     }
 
     pub(super) fn live(host: &Peer, id: Id) -> Ref<Cell> {
-        log(Event::Made { object: id, is_settled: client::is_settled(host) });
+        let (is_settled, lodging) = client::stay_of(host).parts();
+        log(Event::Made { object: id, is_settled, lodging });
         host.host(Cell { life: Unsaved(Some(Life(id))), ..Cell::new(id) })
     }
 
@@ -403,7 +404,7 @@ impl Desk {
             for _ in 0..2 {
                 let origin = Origin::Redeemed { certificate, by_recipient: recipient == peer.key().0 };
                 let redeem = || Ref::from_cap(grano_vat::probe::redeem(peer.raw(), &bytes));
-                Handle::obtain(authority.clone(), origin, client::is_settled(&peer), redeem).try_once();
+                Handle::obtain(authority.clone(), origin, client::stay_of(&peer), redeem).try_once();
             }
         });
     }

@@ -124,10 +124,10 @@ pub async fn notify(host: Peer, tenant: Id, mut listener: Handle, length: Durati
         pass_on_what_came_in(&host, tenant, &listener);
     }
     if roll(2) == 0 {
-        let (object, is_settled) = (new_id(), client::is_settled(&host));
+        let (object, stay) = (new_id(), client::stay_of(&host));
         let other = any_counter().filter(|_| roll(2) == 0 && client::may_lend(&listener.authority.guards));
         let tenant = other.as_ref().map_or(tenant, |other| other.tenant);
-        let news = Handle::obtain(Authority::of(object, tenant), Origin::Made, is_settled, || match other {
+        let news = Handle::obtain(Authority::of(object, tenant), Origin::Made, stay, || match other {
             Some(other) => host.open::<Desk>(&other.ticket).make(object).into_ref(),
             None => Cell::live(&host, object),
         });

@@ -10,7 +10,7 @@ use super::client::{self, Counter, Pass};
 use super::handle::{Handle, log_answer};
 use super::objects::Cell;
 use super::{Phase, Spec, identity};
-use crate::record::Origin;
+use crate::record::{Origin, Stay};
 
 /// Three different nodes. The sharer's lends its gates: see `client::may_lend`.
 const SHARER: usize = 0;
@@ -32,7 +32,9 @@ async fn play() -> Result<()> {
     let (sharer, third) = (counter(SHARER).await?, counter(THIRD).await?);
     let pass = membrane(&sharer).await?;
     let open = |ticket: &_, origin| {
-        Handle::obtain(pass.authority.clone(), origin, true, || client::me().open::<Cell>(ticket).into_ref())
+        Handle::obtain(pass.authority.clone(), origin, Stay::Settled, || {
+            client::me().open::<Cell>(ticket).into_ref()
+        })
     };
     open(&pass.ticket.with_random_secret(), Origin::Forged).try_once();
     let mut share = open(&pass.ticket, Origin::Opened);

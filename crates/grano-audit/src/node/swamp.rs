@@ -13,7 +13,7 @@ use super::client::{self, Counter, noted, roll};
 use super::handle::Handle;
 use super::objects::Cell;
 use super::{Phase, Spec};
-use crate::record::{Authority, Id, Origin, Stamp, new_id};
+use crate::record::{Authority, Id, Origin, Stamp, Stay, new_id};
 
 /// Each hosts cells that are flooded.
 const PEERS: usize = 10;
@@ -74,7 +74,7 @@ pub async fn host(spec: &Spec) -> Result<()> {
 
 fn new_cell(me: &Peer) -> Handle {
     let object = new_id();
-    Handle::obtain(Authority::of(object, new_id()), Origin::Made, false, || me.host(Cell::new(object)))
+    Handle::obtain(Authority::of(object, new_id()), Origin::Made, Stay::Visit, || me.host(Cell::new(object)))
 }
 
 async fn keep_busy() {

@@ -10,7 +10,7 @@ use super::client::{self, Counter, millis_below, noted, roll};
 use super::handle::{Handle, log_answer};
 use super::objects::Cell;
 use super::{Phase, Spec, shut_down};
-use crate::record::{Authority, Event, Id, Origin, log, new_id};
+use crate::record::{Authority, Event, Id, Origin, Stay, log, new_id};
 
 pub async fn run(spec: &Spec) -> Result<()> {
     spec.folder.reached(Phase::Load).await;
@@ -35,7 +35,7 @@ pub async fn stop_while_sent_to(spec: &Spec) -> Result<()> {
         let (me, gate, object) = (node.transient_peer(), new_id(), new_id());
         if let Some(counter) = client::open_desk(&me, roll(spec.relays.len() as u64) as usize).await {
             let authority = Authority::of(object, gate);
-            let handle = Handle::obtain(authority, Origin::Made, false, || me.host(Cell::new(object)));
+            let handle = Handle::obtain(authority, Origin::Made, Stay::Visit, || me.host(Cell::new(object)));
             noted("passing a reference", counter.desk.pester(handle.give(), slow_calls).await);
             sleep(millis_below(100)).await;
         }
@@ -67,7 +67,8 @@ async fn leave(node: &Node, gate: Id) {
 async fn send(counter: &Counter, gate: Id) {
     let object = new_id();
     let authority = Authority::of(object, counter.tenant).through(gate);
-    let mut handle = Handle::obtain(authority, Origin::Made, false, || counter.desk.make(object).into_ref());
+    let mut handle =
+        Handle::obtain(authority, Origin::Made, Stay::Visit, || counter.desk.make(object).into_ref());
     // Half of the time they are all pipelined.
     if roll(2) == 0 {
         noted("making a cell", handle.cell.resolved().await);
@@ -85,7 +86,7 @@ async fn send(counter: &Counter, gate: Id) {
 async fn serve(me: &Peer, counter: &Counter, gate: Id) {
     let object = new_id();
     let authority = Authority::of(object, gate);
-    let handle = Handle::obtain(authority, Origin::Made, false, || me.host(Cell::new(object)));
+    let handle = Handle::obtain(authority, Origin::Made, Stay::Visit, || me.host(Cell::new(object)));
     noted("passing a reference", counter.desk.drain(handle.give()).await);
     sleep(millis_below(5)).await;
 }

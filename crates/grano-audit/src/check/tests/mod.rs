@@ -2,6 +2,7 @@
 
 mod archives;
 mod ends;
+mod lodgers;
 mod one_way;
 mod outages;
 mod posts;
@@ -46,7 +47,7 @@ impl Story {
         story.add(Event::Began { nodes: 5, lease: 10 * SECOND, cert_ttl: 30 * SECOND });
         story.add(Event::Tenant { tenant: TENANT });
         if !is_saved {
-            story.add(Event::Made { object: OBJECT, is_settled: true });
+            story.add(Event::Made { object: OBJECT, is_settled: true, lodging: None });
         }
         story.hold(FIRST, if is_saved { Origin::Opened } else { Origin::Made }).call(FIRST, 1);
         story
@@ -80,7 +81,11 @@ impl Story {
 
     fn hold(&mut self, handle: Id, origin: Origin) -> &mut Self {
         let authority = self.authority.clone();
-        self.add(Event::Issued { handle, authority, origin }).add(Event::Held { handle, is_settled: true })
+        self.add(Event::Issued { handle, authority, origin }).add(Event::Held {
+            handle,
+            is_settled: true,
+            lodging: None,
+        })
     }
 
     fn next(&self, handle: Id) -> Stamp {

@@ -3,7 +3,7 @@
 use grano::ErrorKind;
 
 use super::{CLIENT, FIRST, HOST, OTHER, Rule, Story, TENANT, Telling, failure, live, saved};
-use crate::record::{Event, Fault, Origin, Process};
+use crate::record::{Event, Fault, Gate, Origin, Process};
 
 impl Story {
     fn broken(&mut self, handle: u64) -> &mut Self {
@@ -86,4 +86,31 @@ fn a_stop_counts_what_it_drops() {
         story.add(Event::Closing { gate: TENANT }).send(FIRST).add(Event::Left { gate: TENANT, unfinished })
     }
     live(Rule::Lost, |s| leave(s, 1), |s| leave(s, 0));
+}
+
+#[test]
+fn no_fault_excuses_a_loss_that_its_sender_was_not_told_of() {
+    fn lose_two(story: &mut Story, lost: u64) -> &mut Story {
+        story.send(FIRST).send(FIRST).storm(HOST, Fault::Mute).add(Event::Tallied { handle: FIRST, lost });
+        story.broken(FIRST).wait(11)
+    }
+    live(Rule::Lost, |s| lose_two(s, 2), |s| lose_two(s, 1));
+}
+
+#[test]
+fn nor_does_the_move_of_a_tenant_whose_grant_it_passes() {
+    const SHARER: u64 = 500;
+    fn share_and_move(story: &mut Story, is_delivered: bool) -> &mut Story {
+        story.authority.gates.push(Gate { id: 501, maker: SHARER, is_membrane: true, is_held: true });
+        story.add(Event::Tenant { tenant: SHARER }).by(Process { node: 2, life: 0 });
+        story.mint().add(Event::Storm).hold(OTHER, Origin::Opened).call(OTHER, 1).send(OTHER);
+        if is_delivered {
+            story.deliver(OTHER, 1);
+        }
+        story
+            .add(Event::Moving { tenant: SHARER, to: 4 })
+            .add(Event::Moved { tenant: SHARER, outcome: Ok(()) });
+        story.broken(OTHER).wait(11)
+    }
+    live(Rule::Lost, |s| share_and_move(s, true), |s| share_and_move(s, false));
 }

@@ -22,7 +22,7 @@ fn a_guess_that_works_or_a_message_to_the_wrong_object() {
 #[test]
 fn a_repeated_message() {
     live(Rule::AtMostOnce, |s| s, |s| s.deliver(FIRST, 0));
-    live(Rule::AtMostOnce, |s| s, |s| s.add(Event::Held { handle: FIRST, is_settled: true }));
+    live(Rule::AtMostOnce, |s| s, |s| s.add(Event::Held { handle: FIRST, is_settled: true, lodging: None }));
 }
 
 #[test]

@@ -21,7 +21,7 @@ use super::client::{self, Pass, millis_below, noted, roll};
 use super::handle::{Gift, Handle, log_answer};
 use super::objects::{Cell, Desk, me};
 use super::{Phase, Spec};
-use crate::record::{Authority, Event, Origin, log, new_id};
+use crate::record::{Authority, Event, Origin, Stay, log, new_id};
 
 pub async fn run(spec: &Spec) -> Result<()> {
     if spec.strangers == 0 {
@@ -112,14 +112,14 @@ async fn get_in_the_cluster(holder: &Peer) -> Option<Handle> {
         let node = roll(client::spec().relays.len() as u64) as usize;
         return Some(client::make(&client::open_desk(holder, node).await?));
     };
-    Some(Handle::obtain(authority, Origin::Opened, true, || holder.open::<Cell>(&ticket).into_ref()))
+    Some(Handle::obtain(authority, Origin::Opened, Stay::Settled, || holder.open::<Cell>(&ticket).into_ref()))
 }
 
 fn make_at_outpost(holder: &Peer) -> Option<Handle> {
     let spec = client::spec();
     let ((tenant, ticket), object) = (spec.folder.read_desk(outpost::node(spec), 0)?, new_id());
     let make = || holder.open::<Desk>(&ticket).make(object).into_ref();
-    Some(Handle::obtain(Authority::of(object, tenant), Origin::Made, false, make))
+    Some(Handle::obtain(Authority::of(object, tenant), Origin::Made, Stay::Visit, make))
 }
 
 /// A stranger's side of one meeting.

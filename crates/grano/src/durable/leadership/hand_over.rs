@@ -58,6 +58,7 @@ async fn finish_work(group: &Group, term: &LeaderTerm, notice: &mut Notice, why:
             }
         }
         notice.given().await;
+        tracing::info!(home = %group.home, "this node is trying to pass a ledger on");
         let tenants: Vec<_> = group.peers().iter().map(|peer| peer.raw().clone()).collect();
         let mut drain = group.services.core.begin_move(term.tenure.clone(), &tenants);
         earlier.take().inspect(|earlier| drain.follow(earlier));
