@@ -248,6 +248,7 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [Link locks and workers, measured](workers-measured.md)
 - [0.4.0, measured](the-release-measured.md)
 - [The roof of the main job](the-roof.md)
+- [A manual that a newcomer can read](the-manual.md)
 - [What 0.5.0's fixes cost calls and shares](cost-of-the-fixes.md)
 - [The brief's load on a thousand machines](a-thousand-machines.md)
 - [Where the time goes](where-the-time-goes.md)
