@@ -99,3 +99,22 @@ These were 500 other machines, whose hosts took less, and both builds are `--rel
 ## After the stride, and moves without lulls
 
 The question: does a restarted home now get its tenants back on small machines, and what do the victims of a kill and of a paused region wait for? On one large machine a node has a dozen links to restore, and here it has hundreds, with one core.
+
+This is **one run** with the same faults, of 0645e641's `--release` build, on 500 other machines, with seed 55902. Each machine read its counters every 4 s, from the load's 8th second on. Clocks agreed within 72 ms. Bare UDP was not run.
+
+| | With faults, 80 s |
+|---|---|
+| Bystanders' errors; broken references; violations | **0; 0; 0** |
+| Excess: median; 90%; p99 | 4.8; 49; **688 ms** |
+| Each machine's own p99: half; 90%; the worst | 262; 901; 3,703 ms |
+| Tickets answer after each fault | 2.8 s |
+| Victims recover: from the kills; from the pause | 10; 19 s |
+| Cores in grano's processes; packets a second | 81; 484,000 |
+| Setting up: half; 90%; the last | 8.0; 9.8; 11.4 s |
+| Letting go and trying every ticket | 22.8; 30.6; 32.7 s |
+| The least loaded 90%: computing; system calls; outside the process | 11; 4; 25% |
+| The same: disk; the host; idle | 0.1; 10; 50% |
+
+- **It is the first run with these faults that passes.**
+- **One machine was in 81% of the slowest shares.** Node 13 is the second busiest of those with one core, and its host took 56% of that core.
+- **Victims fail twice.** After the kills at 14 s their errors had ended by 18 s, and those of the paused region by 44 s, long before their homes were back. Then up to 8% failed again, from 26 to 33 s and from 53 to 67 s. That is when the ledgers go home, which breaks each reference to an object that a keeper had in memory.
