@@ -7,7 +7,7 @@ from pathlib import Path
 from rig import bug, run
 
 os.chdir(Path(__file__).parents[3])
-command = ["cargo", "run", "--offline", "--quiet", "--profile=quick", "--bin", "grano", "--"]
+command = ["cargo", "run", "--offline", "--quiet", "--release", "--bin", "grano", "--"]
 report = run(*command, "bench", "run", "workloads/rush-hour.toml", "--set=seed=7106").said
 print(report)
 if errors := int(re.findall(r"bystanders +(\d+) errors", report)[0]):
