@@ -135,7 +135,10 @@ impl Cap {
         let counter = self.counter();
         match (&counter.0, counter.slot().and_then(Once::get)) {
             (_, Some(sends)) => Some(Counted::of(sends.clone())),
-            (Kind::Object(object), _) => Some(Counted::own(object.clone())),
+            // A guard can break while its messages wait, so those must count as pending.
+            (Kind::Object(object), _) if std::ptr::eq(counter, self) || self.guard_gates().is_empty() => {
+                Some(Counted::own(object.clone()))
+            }
             _ => self.sends().map(Counted::of),
         }
     }

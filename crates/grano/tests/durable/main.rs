@@ -10,6 +10,7 @@ mod files;
 mod following;
 mod forwards;
 mod grants;
+mod guarded_counts;
 mod handing_back;
 mod heist;
 mod holders;
