@@ -146,7 +146,7 @@ impl Servant for Proxy {
                 return responder.reply(Ok(payload::null()));
             }
             self.sent.iter().for_each(|sent| sent.add_permits(payload.cost()));
-            let undecided = Undecided::of_turn();
+            let mut undecided = Undecided::of_turn();
             let (passage, mut prepared) = (Passage::of_turn(), pin!(self.prepare(payload)));
             let prepared = match prepared.as_mut().now_or_never() {
                 Some(prepared) => prepared,
@@ -160,10 +160,13 @@ impl Servant for Proxy {
                     }
                 }
             };
-            let Origin { session, to, gate, awaits_others, .. } = &*self.origin;
+            let Origin { session, to, gate, awaits_others, piped, .. } = &*self.origin;
             awaits_others.store(false, SeqCst);
             let error = match prepared {
                 Ok((args, room)) => {
+                    if self.sent.is_some() {
+                        piped.lock().extend(undecided.take());
+                    }
                     return session.command(Command::Call {
                         to: *to,
                         args,

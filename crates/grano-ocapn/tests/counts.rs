@@ -118,6 +118,22 @@ async fn those_that_it_has_read_are_not() {
     assert_eq!((stage.proxy.broken().await.lost().total(), stage.arrived().await), (0, 3));
 }
 
+#[tokio::test]
+async fn those_on_the_result_of_a_call_are_counted_only_if_that_fails() {
+    let stage = Stage::new().await;
+    stage.line.hold_back();
+    let results =
+        [stage.proxy.fork().into_ref(), stage.proxy.clone().cast::<Desk>().bot(0).into_ref().cast()];
+    results.iter().for_each(|result| result.oneway().append("x").unwrap());
+    // They are then behind their calls on the line.
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    stage.line.release();
+    let [fork, failed] = results;
+    assert_eq!(fork.summary().await.unwrap().lines, 1);
+    stage.gate.close(Error::not_delivered("the ledger has moved"));
+    assert_eq!([fork.broken().await.lost().total(), failed.broken().await.lost().total()], [0, 1]);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_move_loses_none_uncounted_of_senders_that_keep_coming() {
     for way in [Way::FromAnotherNode, Way::ThroughFacet] {

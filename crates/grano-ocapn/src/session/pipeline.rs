@@ -4,7 +4,7 @@
 //! them, and a call that went straight to the result could overtake them. OCapN has no flush, so we ask for
 //! the result again with `op:listen`. That answer, or the deposit behind it, follows what was forwarded.
 
-use std::{future::pending, ptr, sync::Arc, time::Duration};
+use std::{future::pending, mem::take, ptr, sync::Arc, time::Duration};
 
 use grano_vat::{Cap, Payload, Responder, Result};
 use tokio::{sync::Semaphore, time::sleep};
@@ -37,12 +37,9 @@ impl Session {
         let ((resolver, outcome), sent) = (Responder::pair(), Arc::new(Semaphore::new(0)));
         let answer = self.export_resolver(resolver, false);
         let (session, objects) = (self.handle.clone(), self.endpoint.objects.clone());
-        let question = Question {
-            proxy: objects.answer(Origin::new(session.clone(), Target::Answer(answer)), sent.clone()),
-            session,
-            objects,
-            answer,
-        };
+        let origin = Origin::new(session.clone(), Target::Answer(answer));
+        let question =
+            Question { proxy: objects.answer(origin.clone(), sent.clone()), session, objects, answer };
         responder.pipeline(question.proxy.clone());
         let mut unsent = Some(self.endpoint.unsent.token());
         // It ends with the session, which says why better than a cancellation would.
@@ -70,6 +67,11 @@ impl Session {
                 (true, Ok(result)) => question.flush(result).await.map_err(|error| error.for_started()),
                 (_, outcome) => outcome,
             };
+            // After a failure they are dropped, and so stay unconfirmed.
+            let piped = take(&mut *origin.piped.lock());
+            if outcome.is_ok() && !piped.is_empty() {
+                question.session.command(Command::Piped(piped));
+            }
             responder.reply(outcome.map(|value| if may_be_data { question.boxed(value) } else { value }));
             drop(unsent);
         });
