@@ -61,6 +61,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Saved state is declared](declared-state.md)
 - [Only a synchronous step changes saved state](synchronous-steps.md)
 - [Saved objects: panics, bursts, idling and names](panics-and-bursts.md)
+- [One instance at a time](one-instance-at-a-time.md)
 - [Saved references](saved-references.md)
 - [Posts and alarms](posts.md)
 - [Calls that run once](calls-with-keys.md)

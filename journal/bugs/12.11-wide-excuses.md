@@ -19,15 +19,17 @@
 
 Outages add up whichever nodes they strike. A held gate depends on a link between its maker and its host, so counting each node's by itself would call 6 s of silence on that link brief.
 
-**It is still open.** [The audit's page](../../crates/grano-audit/README.md) lists the excuses that remain. Another model compared them with the manual, and these are wider. The first step has none of them.
+Another model then compared the rest with the manual, and found five more. Since then the manual has come to allow a lost message wherever its sender's count has it.
 
-- A reference may lose a message in a move if it has yet to work. It may also fail then, while any tenant or ledger changes places.
-- Holders who can move are not judged.
-- A stop that has counted anything may have lost any number.
-- The move of another tenant's gate excuses a lost message, wherever its holder and its host are.
-- A one-way message may be refused whenever a keeper serves its ledger, since no try at a hand-back is recorded.
+| Excuse | Now | Test |
+|---|---|---|
+| Holders and hosts that can move were not judged | The record names each one's tenant and ledger. It is excused only if that tenant was moved or removed, or its keeper's term can have ended. | `a_holder_who_can_move_is_excused_a_break_only_if_she_has`, `and_so_a_loss` |
+| A new reference could fail while any tenant or ledger changed places | Only one on its own way | `a_strangers_move_breaks_no_new_reference` |
+| A refusal whenever a keeper served | A node logs each try at a hand-over, and only those count. | `a_keeper_refuses_a_one_way_message_only_in_a_try_at_handing_back` |
+| The move of any other tenant's gate excused a loss | Not that of a grant, for which a move waits | `nor_does_the_move_of_a_tenant_whose_grant_it_passes` |
+| A stop that counted anything, or a move beside a new reference, excused any loss | The manual allows both, since a silent sender counts as one. But each holder records the count that came with her break, and it must include all that never came. | `no_fault_excuses_a_loss_that_its_sender_was_not_told_of` |
 
-Its expected failure is `grano-known-issues/scripts/audit_excuses_movable_holder.py`, which shows the second. To end the others, the record must name each holder's tenant and each try at a hand-back.
+The expected failure planted a break of an unsettled holder's reference. Its control planted that break too, so it showed the bug either way. The first row's tests replace it, each with an honest record beside the planted one.
 
-**The narrower excuses found nothing new** in four records of each short audit, judged both ways, or in a storm of 60 s on six nodes (seed 5, with kills, pauses and mutes). All were short of cores.
+**The first narrower excuses found nothing new** in four records of each short audit, judged both ways, or in a storm of 60 s on six nodes (seed 5, with kills, pauses and mutes). All were short of cores.
 Nor did the excuse for new references, in one run of each short audit, which were short of cores too. The full audit has not been run with it.

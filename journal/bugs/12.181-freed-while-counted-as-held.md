@@ -84,7 +84,7 @@ So it needed a ledger that had lapsed or been away, and it showed when the load 
 We took the last. An object has one bit, which is set when it goes to another peer behind no gate that ends with a ledger's term. So a reference from a ticket does not count, and nor does any once the tenant has left the node.
 The two instances stay listed under 6.65. `one_that_another_peer_holds_lives_on_after_a_takeover` fails without the fix.
 
-A model that reviewed the fix found two holes, by reading. An export to an OCapN peer did not set the bit, and the bit was read before the wait for a running method, which could still hand its object out. Both are closed, and neither has a test.
+A model that reviewed the fix found two holes, by reading. An export to an OCapN peer did not set the bit, and the bit was read before the wait for a running method, which could still hand its object out. Both are closed. Their tests are `an_object_that_was_minted_in_hand_lives_on_for_a_foreign_holder` and `one_that_its_last_method_hands_out_lives_on_too`.
 
 ## Another report of the same promise
 

@@ -15,19 +15,7 @@ So after 5 s the `&self` calls are dropped where they wait. Their references hav
 So it is now dropped like any other, once its tenant has been away and it is opened again. The program's reference then fails.
 That also freed objects which other peers held, so [12.181](12.181-freed-while-counted-as-held.md) leaves those alone again, and they stay open here.
 
-**Still open.** A facet that is replaced within one term. A method that deletes its facet's object waits for the next instance itself, so waiting for that method lost its answer.
-A deletion could go by `facet_of` and restore nothing. But that goes by names: a facet `a/b/c` of the object `a/b` would lose its tickets for good when `a` is deleted, and so would one that can do without its object. It was not built.
+**A facet that is replaced within one term** was not waited for, since its method may be waiting for the deletion that needs the next instance. [That is fixed](../one-instance-at-a-time.md), and the entry says why the held object stays open.
 
-**Test.** `a_long_poll_keeps_no_instance_beside_the_next_when_its_tenant_comes_back`.
-Also `an_instance_that_the_program_holds_is_dropped_when_its_tenant_comes_back`, `so_it_is_after_a_takeover_and_its_reference_says_so`.
-
-## Why the rest stays open
-
-Three things cannot all hold for a facet whose method waits for the deletion of its own object, directly or through other objects:
-
-1. Only its restore function knows whether it can do without that object.
-2. `delete` returns only once the grants of those that cannot are revoked.
-3. The method keeps its instance until `delete` has returned.
-
-By the first two a restore runs before `delete` returns, and by the third that makes a second instance. Giving up the first revokes tickets that should last. Giving up the second leaves re-shares working after the deletion, and giving up the third loses the method's answer.
-A method that is merely slow could be waited for, but nothing tells it from one that waits through another object or a channel. So the overlap is the least harm. The old instance takes no new message meanwhile, since its gate has closed.
+**Test.** `a_long_poll_keeps_no_instance_beside_the_next_when_its_tenant_comes_back`, and `grano/tests/durable/suspensions.rs`.
+Also `an_instance_that_the_program_holds_is_dropped_when_its_tenant_comes_back`, `so_it_is_after_a_takeover_and_its_reference_says_so`. The expected failure is `two_instances_at_once.rs`.

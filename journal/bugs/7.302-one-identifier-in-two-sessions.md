@@ -7,4 +7,5 @@
 **The cause.** The benchmark forges handles with identifiers that have been released, and nothing counts those handles. They used to match no row, since rows were found by their object too. Since the import table went by identifier alone, dropping one released whatever had been given that number again.
 No program forges a handle, and no sound host reuses a number.
 
-**The fix.** The benchmark never drops a forged handle. The comments on `probe::forge` still say that one matches no row, which now holds only if its identifier is not in use in that session.
+**The fix.** At first the benchmark leaked its forged handles, which left the audit and the simulator exposed. A forged handle is now marked as such, and its drop releases nothing. The mark is among a handle's rare extras, so no other grows.
+The test is `dropping_a_forged_handle_releases_no_real_import_of_its_number`.
