@@ -321,6 +321,9 @@ fn a_hand_back_that_is_under_way_explains_only_the_refusal_of_a_one_way_message(
         let mut story = Story::new(false);
         story.mint().add(Event::Storm).add(Event::Serving { home: HOST.node });
         story.entries.last_mut().expect("it was added").by = server;
+        if server != HOST {
+            story.add(Event::HandingOver { home: HOST.node }).by(server);
+        }
         story
     };
     assert_eq!(served_by(CLIENT).send(FIRST).fail(1, ErrorKind::Overloaded).breaches(), []);
