@@ -68,7 +68,7 @@ impl Register {
 
     /// The mark lasts until the result is dropped.
     fn mark_late(&self, row: Row) -> impl Send {
-        let mark = move |is_late| drop(self.rows.lock().entry(row).and_modify(|it| it.is_late = is_late));
+        let mark = move |is_late| _ = self.rows.lock().entry(row).and_modify(|it| it.is_late = is_late);
         mark(true);
         self.changed.notify_waiters();
         scopeguard::guard(false, mark)
