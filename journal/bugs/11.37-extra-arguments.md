@@ -37,3 +37,5 @@ Both have the same signature and the same `__wrapped__`. They differ only in wha
 | Run a copy of the decorator whose closure holds a function that cuts it | It then holds another function than its own. A holder could pass a check such as `method in admin_only` by adding a `None`. |
 
 Both were only read. A loud failure is the least harm, and a decorator that sets `__signature__` has none.
+
+Reading the decorator's bytecode was considered too. It can show that `*args` is only spread, but not that the callee is the wrapped function and not a helper that takes a token. A wrong guess there would purge 30 days in silence.

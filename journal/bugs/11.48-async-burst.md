@@ -13,3 +13,6 @@ So Node serves the links before any callback once they are due, and Python has a
 
 **The rest is open.** In a page, methods that meet again at timers or at one promise still run together.
 Their senders now [get a count](../senders-count-starts.md) of the messages that the break has taken. A page that was silent cannot vouch for any, so they are usually `unconfirmed`.
+
+**How much of that is JavaScript's limit.** The methods that meet at one promise are: a page runs nothing else between microtasks. Those that meet at timers are not, since a core in a worker could be told between them that the page is alive.
+Nothing less would do. A page can read a socket or a worker's messages only in tasks that wait behind the due timers, and shared memory needs cross-origin isolation, which a library cannot ask for.

@@ -28,4 +28,4 @@ The testing netlayer has no pings, so there a message counts once it is queued f
 
 **Cost.** A ping every 20 ms while one-way messages flow, and 64 bytes of the session's budget for each that is unread.
 
-**Tests.** `grano-ocapn/tests/counts.rs`.
+**Tests.** `grano-ocapn/tests/counts.rs`. Those that cut the connection or fail a call fail without the fix. The one with a move and senders that keep coming passes either way, so the race that reading had suggested was never seen.

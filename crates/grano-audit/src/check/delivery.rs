@@ -284,19 +284,23 @@ pub fn had_broken_needlessly(history: &History, handle: &Handle, at: Time) -> bo
     breaks.any(|(seen, failure)| is_needless(history, handle, seen, failure))
 }
 
-/// Whether this is a working reference that no takeover can break, between nodes that have had no fault lately.
+/// Whether this is a working reference that no takeover or move can break, between nodes that have had no fault lately.
 pub fn is_undisturbed(history: &History, handle: &Handle, at: Time) -> bool {
-    let (Some(object), Some(holder)) =
-        (history.objects.get(&handle.authority.object), handle.holders.first())
-    else {
+    let (Some((_, delivery)), Some(holder)) = (handle.deliveries().next(), handle.holders.first()) else {
         return false;
     };
     // A reference goes on working after `Overloaded`.
     let ends = handle.failures().filter(|(_, failure)| failure.kind != ErrorKind::Overloaded);
     let first_failure = ends.map(|(at, _)| at).fold(at, Time::min);
+    let has_host_stayed = match history.objects.get(&handle.authority.object) {
+        Some(object) => history.has_stayed(&object.host, first_failure),
+        None => {
+            handle.authority.is_saved && history.has_kept_its_term(handle.authority.tenant, first_failure)
+        }
+    };
     handle.proven().is_some_and(|proven| proven < first_failure)
-        && history.has_stayed(&object.host, first_failure)
+        && has_host_stayed
         && history.has_stayed(holder, first_failure)
-        && !history.was_disturbed(&[holder.process.node, object.host.process.node], first_failure)
+        && !history.was_disturbed(&[holder.process.node, delivery.host.node], first_failure)
         && !history.may_have_lost_a_gate(&handle.authority, first_failure)
 }

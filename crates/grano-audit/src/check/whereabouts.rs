@@ -65,6 +65,15 @@ impl History {
         !tenant.is_some_and(may_have_left) && (peer.process.node == home || !may_have_ended())
     }
 
+    /// Whether nothing can have ended the term of this tenant's saved objects lately.
+    pub fn has_kept_its_term(&self, tenant: Id, at: Time) -> bool {
+        let since = at.saturating_sub(self.time_to_break());
+        let homes = self.homes_of(tenant, since, at);
+        let may_have_ended =
+            |&home: &usize| self.may_have_lost_a_term(home, at) || self.was_handed_back(home, at);
+        !(homes.is_empty() || homes.iter().any(may_have_ended) || self.may_have_been_cut(tenant, since, at))
+    }
+
     /// Whether neither this tenant nor its ledger has been changing places lately.
     pub fn is_in_place(&self, tenant: Id, at: Time) -> bool {
         let since = at.saturating_sub(self.time_to_break());

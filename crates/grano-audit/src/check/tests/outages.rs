@@ -70,3 +70,9 @@ fn a_reference_that_has_yet_to_work_breaks_only_after_some_node_s_fault() {
     live(Rule::NeedlessFailure, honest, |s| break_new(s.add(Event::Storm)));
     live(Rule::NeedlessFailure, honest, |s| break_new(s.add(Event::Storm).suffer(KEEPER, Fault::Pause, 3)));
 }
+
+#[test]
+fn a_saved_objects_reference_breaks_only_after_a_fault_too() {
+    let honest: Telling = |s| s.granted().suffer(HOST, Fault::Kill, 0).snap();
+    super::saved(Rule::NeedlessFailure, honest, |s| s.granted().suffer(KEEPER, Fault::Kill, 0).snap());
+}
