@@ -73,6 +73,8 @@ fn a_reference_that_has_yet_to_work_breaks_only_after_some_node_s_fault() {
 
 #[test]
 fn a_saved_objects_reference_breaks_only_after_a_fault_too() {
-    let honest: Telling = |s| s.granted().suffer(HOST, Fault::Kill, 0).snap();
-    super::saved(Rule::NeedlessFailure, honest, |s| s.granted().suffer(KEEPER, Fault::Kill, 0).snap());
+    let honest: Telling = |s| s.add(Event::Storm).suffer(HOST, Fault::Kill, 0).snap();
+    super::saved(Rule::NeedlessFailure, honest, |s| {
+        s.add(Event::Storm).suffer(KEEPER, Fault::Kill, 0).snap()
+    });
 }
