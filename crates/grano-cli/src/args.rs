@@ -290,7 +290,12 @@ pub(crate) enum AdminCommand {
 #[derive(Subcommand)]
 pub(crate) enum TenantCommand {
     /// Add a tenant with a new identity; one that exists stays as it is
-    Add { name: String },
+    Add {
+        name: String,
+        /// Look for it in the whole fleet, and add it at a node that has room
+        #[arg(long)]
+        fleet: bool,
+    },
     /// Add every tenant in a list, create the objects that it names, and mint a ticket for each
     Import {
         /// A file whose lines are TENANT or TENANT/KIND/NAME. What exists stays as it is
@@ -298,6 +303,9 @@ pub(crate) enum TenantCommand {
         /// A new file for each object's line, a tab and its ticket. Only you can read it
         #[arg(short, long, value_name = "FILE")]
         out: Option<PathBuf>,
+        /// Look for each tenant in the whole fleet, and spread the new ones over it
+        #[arg(long)]
+        fleet: bool,
     },
     /// Copy one tenant's key and data to a new file that only you can read
     Backup { name: String, file: PathBuf },
@@ -450,6 +458,8 @@ pub(crate) enum FleetCommand {
     Status,
     /// Restart each node in turn as the program that is now installed there, and stop at one that does not come back
     Restart(Rolling),
+    /// Move tenants off the nodes whose messages wait, and onto those that are nearly empty
+    Rebalance(Rebalance),
     /// Write a new node's folder, and tell every node of it
     Add {
         /// Where to write
@@ -469,6 +479,25 @@ pub(crate) enum FleetCommand {
         #[arg(long, value_name = "NODE")]
         to: Vec<String>,
     },
+}
+
+#[derive(Args)]
+pub(crate) struct Rebalance {
+    /// Show the first moves, and make none
+    #[arg(long)]
+    pub dry_run: bool,
+    /// A node whose messages wait longer than this on average is full
+    #[arg(long, value_name = "TIME", default_value = "2ms", value_parser = humantime::parse_duration)]
+    pub long_wait: Duration,
+    /// How long to watch the nodes before each round of moves, from 1s to 10m
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = parse_watch)]
+    pub watch: Duration,
+}
+
+fn parse_watch(text: &str) -> Result<Duration, String> {
+    let time = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let fits = (Duration::from_secs(1)..=Duration::from_mins(10)).contains(&time);
+    fits.then_some(time).ok_or_else(|| "give a time from 1s to 10m".to_owned())
 }
 
 #[derive(Args)]

@@ -150,6 +150,7 @@ async fn start(mut config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<Strin
         restart,
         setback,
         making: Default::default(),
+        sending: Default::default(),
     });
     Ok(Started { host, key, restarts })
 }

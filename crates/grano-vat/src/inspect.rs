@@ -37,6 +37,10 @@ pub struct PeerStats {
     pub waiting_bytes: usize,
     /// Messages delivered to it so far.
     pub delivered: u64,
+    /// How long those have waited in its queues, in all. On a busy node it is estimated from a sample.
+    pub waited: std::time::Duration,
+    /// How long its methods have kept a thread busy, estimated likewise.
+    pub ran: std::time::Duration,
     /// One-way messages that it had sent from an earlier host, and that were lost after it left.
     pub one_way_lost_elsewhere: Lost,
 }
@@ -79,10 +83,14 @@ impl Peer {
     /// What the peer uses.
     pub fn stats(&self) -> PeerStats {
         let (mut inbox_messages, mut delivered) = (0, 0);
+        let [mut waited, mut ran] = [std::time::Duration::ZERO; 2];
         for worker in self.vat.workers.iter() {
             let mut state = Links::with_mail(worker);
             state.obey();
-            let mailbox = &state.host.tenant(self.id).mailbox;
+            let tenant = state.host.tenant(self.id);
+            waited += std::time::Duration::from_nanos(tenant.spent.waited);
+            ran += std::time::Duration::from_nanos(tenant.spent.ran);
+            let mailbox = &tenant.mailbox;
             (inbox_messages, delivered) = (inbox_messages + mailbox.len(), delivered + mailbox.delivered);
         }
         let state = self.vat.lock();
@@ -98,6 +106,8 @@ impl Peer {
             inbox_bytes: used(Resource::InboxBytes),
             waiting_bytes: used(Resource::WaitingBytes),
             delivered,
+            waited,
+            ran,
             one_way_lost_elsewhere: *self.owed.lost_elsewhere.lock(),
         }
     }

@@ -33,6 +33,8 @@ pub(crate) struct Host {
     pub setback: Option<String>,
     /// Read-locked while an object or a grant is being made, so that a removal can count it first.
     pub making: tokio::sync::RwLock<()>,
+    /// The keys of the tenants that a rebalance is moving from here.
+    pub sending: parking_lot::Mutex<std::collections::HashSet<String>>,
 }
 
 fn several(name: &str) -> Failure {

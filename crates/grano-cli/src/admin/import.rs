@@ -1,12 +1,14 @@
 //! Adding many tenants at once, each with its objects and their tickets.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use grano::Ticket;
+use grano::{Peer, Ticket};
 
 use super::checked_name;
 use super::host::{Host, bad_input};
+use super::questions::Question;
 use crate::args::GrantOptions;
 use crate::failure::{Failure, Outcome};
 
@@ -14,6 +16,9 @@ use crate::failure::{Failure, Outcome};
 const MOST_LINES: usize = 20_000;
 /// So many share each sync.
 const AT_ONCE: usize = 256;
+/// Each asks the whole fleet.
+const PLACED_AT_ONCE: usize = 16;
+const FOR_OBJECTS: Duration = Duration::from_secs(60);
 
 /// A tenant's name, and perhaps the kind and name of a saved object.
 type Line<'a> = (&'a str, Option<(&'a str, &'a str)>);
@@ -30,54 +35,99 @@ impl Host {
         }
     }
 
-    /// Returns each line that names an object, with a new ticket. What exists stays as it is, so it can be repeated.
-    pub(super) async fn import(&self, list: &str, may_mint: bool) -> Outcome<Vec<(String, Ticket)>> {
+    /// Each tenant of the list, with the kinds and names of its objects.
+    fn parse_list<'a>(
+        &self,
+        list: &'a str,
+        may_mint: bool,
+    ) -> Outcome<BTreeMap<&'a str, Vec<(&'a str, &'a str)>>> {
         let mut lines = BTreeSet::new();
         for (index, line) in list.lines().enumerate().filter(|(_, line)| !line.is_empty()) {
             let wrong =
                 |why: Failure| why.context(format_args!("nothing was added, because of line {}", index + 1));
             lines.insert(self.parse(line).map_err(wrong)?);
         }
-        let objects = Vec::from_iter(lines.iter().filter_map(|&(tenant, object)| Some((tenant, object?))));
         if lines.len() > MOST_LINES {
             return Err(bad_input(format!("a list can have {MOST_LINES} lines; split it")));
-        } else if !may_mint && !objects.is_empty() {
+        } else if !may_mint && lines.iter().any(|(_, object)| object.is_some()) {
             return Err(bad_input("the list names objects, so give --out FILE for their tickets".into()));
         }
+        let mut tenants = BTreeMap::<_, Vec<_>>::new();
+        lines.into_iter().for_each(|(tenant, object)| tenants.entry(tenant).or_default().extend(object));
+        Ok(tenants)
+    }
+
+    /// Returns each line that names an object, with a new ticket. What exists stays as it is, so it can be repeated.
+    pub(super) async fn import(&self, list: &str, may_mint: bool) -> Outcome<Vec<(String, Ticket)>> {
+        let tenants = self.parse_list(list, may_mint)?;
         let _making = self.making.read().await;
-        let tenants = BTreeSet::from_iter(lines.iter().map(|&(tenant, _)| tenant));
         self.node.peers().await?;
-        let partly =
-            |why: Failure| why.for_started().context("part of the list may have been added, so repeat it");
-        self.add_all(tenants, &objects).await.map_err(partly)
+        let adding = async {
+            let peers = all(Vec::from_iter(tenants.keys().map(|name| self.add_tenant(name)))).await?;
+            let mut objects = Vec::new();
+            for (peer, its) in peers.iter().zip(tenants.values()) {
+                objects.extend(its.iter().map(|&(kind, name)| (peer, kind, name)));
+            }
+            self.provide_all(&objects).await
+        };
+        adding.await.map_err(partly)
     }
 
-    async fn add_all(
+    /// The same, for tenants that are anywhere in the fleet or are to be spread over it.
+    pub(super) async fn import_to_fleet(&self, list: &str, may_mint: bool) -> Outcome<Vec<(String, Ticket)>> {
+        let tenants = self.parse_list(list, may_mint)?;
+        let steps = Vec::from_iter(tenants.iter().map(|(name, objects)| self.place(name, objects)));
+        stream::iter(steps).buffered(PLACED_AT_ONCE).try_concat().await.map_err(partly)
+    }
+
+    async fn place(&self, name: &str, objects: &[(&str, &str)]) -> Outcome<Vec<(String, Ticket)>> {
+        let (placement, mut tickets) = (self.add_to_fleet(name).await?, Vec::new());
+        for some in objects.chunks(AT_ONCE) {
+            let objects = some.iter().map(|&(kind, name)| (kind.into(), name.into())).collect();
+            let question = Question::Furnish { tenant: placement.key.to_string(), objects };
+            for (line, ticket) in
+                self.ask::<Vec<(String, String)>>(placement.served_by, &question, FOR_OBJECTS).await?
+            {
+                tickets.push((line, ticket.parse()?));
+            }
+        }
+        Ok(tickets)
+    }
+
+    /// For the node that imports a list. The tenant is named by its key.
+    pub(super) async fn furnish(
         &self,
-        tenants: BTreeSet<&str>,
-        objects: &[(&str, (&str, &str))],
-    ) -> Outcome<Vec<(String, Ticket)>> {
-        all(Vec::from_iter(tenants.into_iter().map(|name| self.add_tenant(name)))).await?;
-        all(Vec::from_iter(objects.iter().map(|&(tenant, (kind, name))| self.provide(tenant, kind, name))))
-            .await?;
-        all(Vec::from_iter(objects.iter().map(|&(tenant, (kind, name))| self.ticket(tenant, kind, name))))
-            .await
+        tenant: &str,
+        objects: &[(String, String)],
+    ) -> Outcome<Vec<(String, String)>> {
+        let (_making, peer) = (self.making.read().await, self.tenant(tenant).await?);
+        let objects = Vec::from_iter(objects.iter().map(|(kind, name)| (&peer, &**kind, &**name)));
+        Ok(self.provide_all(&objects).await?.into_iter().map(|(line, it)| (line, it.to_string())).collect())
     }
 
-    async fn provide(&self, tenant: &str, kind: &str, name: &str) -> Outcome {
-        let (peer, storage) = (self.node.peer(tenant).await?, self.kinds.storage(kind)?);
+    async fn provide_all(&self, objects: &[(&Peer, &str, &str)]) -> Outcome<Vec<(String, Ticket)>> {
+        all(Vec::from_iter(objects.iter().map(|&(peer, kind, name)| self.provide(peer, kind, name)))).await?;
+        all(Vec::from_iter(objects.iter().map(|&(peer, kind, name)| self.ticket(peer, kind, name)))).await
+    }
+
+    async fn provide(&self, peer: &Peer, kind: &str, name: &str) -> Outcome {
+        let storage = self.kinds.storage(kind)?;
         if (storage.object_id)(peer.clone(), name.into()).await.is_err() {
-            (storage.create)(peer, name.into()).await?;
+            (storage.create)(peer.clone(), name.into()).await?;
         }
         Ok(())
     }
 
-    async fn ticket(&self, tenant: &str, kind: &str, name: &str) -> Outcome<(String, Ticket)> {
-        let peer = self.node.peer(tenant).await?;
-        let grant = self.kinds.get(kind)?.mint(peer, name.into(), GrantOptions::default()).await?;
+    async fn ticket(&self, peer: &Peer, kind: &str, name: &str) -> Outcome<(String, Ticket)> {
+        let tenant = peer.name().unwrap_or_default();
+        let grant = self.kinds.get(kind)?.mint(peer.clone(), name.into(), GrantOptions::default()).await?;
         tracing::info!(?tenant, ?kind, ?name, grant = %grant.id(), "ticket minted");
         Ok((format!("{tenant}/{kind}/{name}"), grant.into_ticket()))
     }
+}
+
+fn partly(why: Failure) -> Failure {
+    why.for_started().context("part of the list may have been added, so repeat it")
 }
 
 async fn all<T>(steps: Vec<impl Future<Output = Outcome<T>>>) -> Outcome<Vec<T>> {

@@ -18,12 +18,12 @@ use crate::monitor::NodeReport;
 use crate::restart::{self, Restart};
 
 const AT_ONCE: usize = 128;
-const FOR_ANSWER: Duration = Duration::from_secs(3);
+pub(super) const FOR_ANSWER: Duration = Duration::from_secs(3);
 /// A node tries its program out first.
 const FOR_RESTART: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
-enum Question {
+pub(super) enum Question {
     Summary {
         with_methods: bool,
     },
@@ -33,6 +33,15 @@ enum Question {
     /// Only that [run](crate::monitor::Summary::run) restarts, so a repeat does nothing.
     Restart {
         run: String,
+    },
+    Load {
+        window: Duration,
+    },
+    Move(super::placement::Order),
+    /// Gives a ticket for each of these kinds and names.
+    Furnish {
+        tenant: String,
+        objects: Vec<(String, String)>,
     },
 }
 
@@ -73,14 +82,14 @@ fn from_json<T: DeserializeOwned>(bytes: &[u8]) -> grano::Result<T> {
         .map_err(|error| Error::failed(format!("the two releases differ too much: {error}")))
 }
 
-fn address(node: &Contact) -> String {
+pub(super) fn address(node: &Contact) -> String {
     node.hints.first().cloned().unwrap_or_default()
 }
 
 impl Host {
     pub(crate) fn answer_fleet(self: &Arc<Self>) {
         let host = Arc::downgrade(self);
-        self.node.answer_fleet(move |question| {
+        grano::internals::answer_command(&self.node, move |question| {
             let host = host.upgrade().ok_or_else(|| Error::not_delivered("it has stopped"));
             async move { host?.answer(from_json(&question)?).await }
         });
@@ -90,6 +99,11 @@ impl Host {
         Ok(match question {
             Question::Summary { with_methods } => to_json(&self.monitor.summary(with_methods)),
             Question::Find { name } => to_json(&self.findings(&name)),
+            Question::Load { window } => to_json(&self.monitor.load(window).await),
+            Question::Move(order) => to_json(&self.obey(order).await?),
+            Question::Furnish { tenant, objects } => {
+                to_json(&self.furnish(&tenant, &objects).await.map_err(Error::failed)?)
+            }
             Question::Restart { run } if run != self.monitor.run => to_json(&()),
             Question::Restart { .. } => {
                 restart::try_program(&self.config).await.map_err(Error::failed)?;
@@ -110,24 +124,25 @@ impl Host {
         Findings { tenants: peers.iter().map(TenantRow::of).collect(), ledgers }
     }
 
-    async fn ask<T: DeserializeOwned>(
+    pub(super) async fn ask<T: DeserializeOwned>(
         &self,
         node: PublicKey,
-        question: Vec<u8>,
+        question: &Question,
         patience: Duration,
     ) -> grano::Result<T> {
-        from_json(&self.node.ask_node(node, question, patience).await?)
+        from_json(&grano::internals::ask_command(&self.node, node, to_json(question), patience).await?)
     }
 
     /// The answers are in the order of `nodes`.
-    async fn ask_each<T: DeserializeOwned>(
+    pub(super) async fn ask_each<T: DeserializeOwned>(
         &self,
         nodes: Vec<Contact>,
         question: Question,
+        patience: Duration,
     ) -> Vec<(Contact, grano::Result<T>)> {
-        let question = &to_json(&question);
+        let question = &question;
         let ask = |(place, node): (usize, Contact)| async move {
-            let answer = self.ask(node.key, question.clone(), FOR_ANSWER).await;
+            let answer = self.ask(node.key, question, patience).await;
             (place, (node, answer))
         };
         let asks = Vec::from_iter(nodes.into_iter().enumerate().map(ask));
@@ -136,18 +151,27 @@ impl Host {
         answers.into_iter().map(|(_, answer)| answer).collect()
     }
 
-    /// Of the nodes with these keys, unless they have left the fleet.
-    pub(super) async fn survey(&self, keys: &[String], with_methods: bool) -> Outcome<Vec<NodeReport>> {
+    /// The nodes with these keys, unless they have left the fleet.
+    pub(super) fn nodes_among(&self, keys: &[String]) -> Outcome<Vec<Contact>> {
         let keys =
             std::collections::HashSet::<_>::from_iter(keys.iter().flat_map(|key| parse_public_key(key)));
-        let nodes = self.fleet()?.everyone().filter(|node| keys.contains(&node.key)).cloned().collect();
+        Ok(self.fleet()?.everyone().filter(|node| keys.contains(&node.key)).cloned().collect())
+    }
+
+    pub(super) async fn survey(&self, keys: &[String], with_methods: bool) -> Outcome<Vec<NodeReport>> {
+        let nodes = self.nodes_among(keys)?;
         let report = |(node, answer): (Contact, grano::Result<_>)| NodeReport {
             key: node.key.to_string(),
             address: address(&node),
             silence: answer.as_ref().err().map(|error| error.message().to_owned()),
             summary: answer.ok(),
         };
-        Ok(self.ask_each(nodes, Question::Summary { with_methods }).await.into_iter().map(report).collect())
+        Ok(self
+            .ask_each(nodes, Question::Summary { with_methods }, FOR_ANSWER)
+            .await
+            .into_iter()
+            .map(report)
+            .collect())
     }
 
     pub(super) async fn find_tenant(&self, name: String) -> Outcome<Search> {
@@ -159,7 +183,7 @@ impl Host {
     async fn search(&self, name: &str) -> Outcome<Search> {
         let nodes = Vec::from_iter(self.fleet()?.everyone().cloned());
         let (mut unasked, mut found) = (Vec::from_iter(nodes.iter().map(|node| node.key)), Vec::new());
-        for (node, answer) in self.ask_each(nodes, Question::Find { name: name.into() }).await {
+        for (node, answer) in self.ask_each(nodes, Question::Find { name: name.into() }, FOR_ANSWER).await {
             let Ok(Findings { tenants, ledgers }) = answer else { continue };
             unasked.retain(|home| !ledgers.contains(home));
             for TenantRow { name, key, home } in tenants {
@@ -176,10 +200,11 @@ impl Host {
     }
 
     pub(super) async fn restart_node(&self, node: &str, run: String) -> Outcome {
-        let asking = self.ask(self.fleet_node(node)?, to_json(&Question::Restart { run }), FOR_RESTART);
-        asking.await.map_err(|error| match error.is_broken() {
-            true => Failure::new(Exit::OutcomeUnknown, error.message()),
-            false => Failure::new(Exit::Failed, error.message()),
+        self.ask(self.fleet_node(node)?, &Question::Restart { run }, FOR_RESTART).await.map_err(|error| {
+            match error.is_broken() {
+                true => Failure::new(Exit::OutcomeUnknown, error.message()),
+                false => Failure::new(Exit::Failed, error.message()),
+            }
         })
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use grano::{Contact, Fleet, Ref};
 use serde_json::json;
 
-use super::{AdminAccess, rolling, survey};
+use super::{AdminAccess, rebalance, rolling, survey};
 use crate::admin::{Admin, FleetIds, Untold};
 use crate::args::FleetCommand;
 use crate::config::layout::{self, Site};
@@ -23,6 +23,7 @@ pub(super) async fn run(
     match command {
         FleetCommand::Status => survey::status(admin, output).await,
         FleetCommand::Restart(options) => rolling::restart(admin, access, options, output).await,
+        FleetCommand::Rebalance(options) => rebalance::run(admin, options, output).await,
         FleetCommand::List => output.show(&admin.fleet().await??, |FleetIds { seeds, nodes }| {
             let rows = |ids: &[String], is_seed: &str| {
                 Vec::from_iter(ids.iter().map(|id| [id.clone(), is_seed.into()]))

@@ -7,7 +7,7 @@ use grano::{GrantId, Ref, Reply};
 use grano_ocapn::{Locator, SturdyRef};
 use serde_json::json;
 
-use crate::admin::{Admin, GrantRow, ObjectRow, PostRow, TenantRow, TreeRow};
+use crate::admin::{Admin, Found, GrantRow, ObjectRow, PostRow, TenantRow, TreeRow};
 use crate::args::{ObjectCommand, ObjectName, TenantCommand, TicketCommand};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{Output, progress, short, table};
@@ -27,7 +27,13 @@ where
 
 pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: Output) -> Outcome {
     match command {
-        TenantCommand::Add { name } => {
+        TenantCommand::Add { name, fleet: true } => {
+            let tenant = progress("Asking the fleet", admin.add_to_fleet(name)).await??;
+            output.show(&tenant, |Found { name, key, address, .. }| {
+                format!("Tenant {name} has the key {key}, and is served at {address}.")
+            })
+        }
+        TenantCommand::Add { name, fleet: false } => {
             let tenant = answer(admin.add_tenant(name)).await?;
             output.show(&tenant, |tenant| format!("Tenant {} has the key {}.", tenant.name, tenant.key))
         }
@@ -36,7 +42,9 @@ pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: O
             table(["NAME", "KEY", "HOME NODE"], tenants.iter().map(row))
         }),
         TenantCommand::Find { name } => super::survey::find(admin, name, output).await,
-        TenantCommand::Import { list, out } => import(admin, &list, out.as_deref(), output).await,
+        TenantCommand::Import { list, out, fleet } => {
+            import(admin, &list, out.as_deref(), fleet, output).await
+        }
         TenantCommand::Backup { name, file } => {
             super::operate::backup(|| admin.back_up_tenant(name), &file, output).await
         }
@@ -77,14 +85,20 @@ pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: O
     }
 }
 
-async fn import(admin: &Ref<Admin>, list: &Path, out: Option<&Path>, output: Output) -> Outcome {
+async fn import(admin: &Ref<Admin>, list: &Path, out: Option<&Path>, fleet: bool, output: Output) -> Outcome {
     let list = std::fs::read_to_string(list).map_err(Failure::io("read", list))?;
     let file = out.map(PrivateFile::stage_new).transpose()?;
-    let tickets = answer(admin.import_tenants(list, file.is_some())).await?;
+    let (tickets, place) = match fleet {
+        true => (
+            progress("Asking the fleet", admin.import_to_fleet(list, file.is_some())).await??,
+            "in the fleet",
+        ),
+        false => (answer(admin.import_tenants(list, file.is_some())).await?, "here"),
+    };
     let lines = String::from_iter(tickets.iter().map(|(line, ticket)| format!("{line}\t{ticket}\n")));
     file.map_or(Ok(()), |file| file.create(lines.as_bytes()))?;
     output.show(&json!({ "tickets": tickets.len() }), |_| {
-        format!("Every tenant in the list is here. Tickets minted: {}.", tickets.len())
+        format!("Every tenant in the list is {place}. Tickets minted: {}.", tickets.len())
     })
 }
 

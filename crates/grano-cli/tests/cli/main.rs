@@ -20,6 +20,7 @@ mod memory;
 mod ocapn;
 mod operations;
 mod overview;
+mod placement;
 mod posts;
 mod recovery;
 mod relays;

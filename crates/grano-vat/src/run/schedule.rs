@@ -45,6 +45,7 @@ pub(crate) struct Tenant {
     /// It is in [`Cores::line`](super::Cores::line).
     pub awaits_core: bool,
     pub throttle: Option<Arc<Throttle>>,
+    pub spent: crate::timing::Spent,
     /// Set when no more turns are cleared.
     pub ending: Option<Ending>,
     /// Set when the peer has been freed. This goes once it has no work left.

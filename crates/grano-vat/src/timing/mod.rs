@@ -68,6 +68,13 @@ pub(crate) struct Lasting {
     pub began: Time,
 }
 
+/// The nanoseconds for which one peer's messages have waited, and its turns and long polls have held a thread.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Spent {
+    pub waited: u64,
+    pub ran: u64,
+}
+
 struct Row {
     /// `None` for the node's own methods.
     name: Option<String>,
@@ -110,6 +117,7 @@ impl Tables {
         let weight = if is_long { 1 } else { self.timing.sampler.take(ended) };
         let waited = self.awake.saturating_sub(arrived + ran);
         let turn = Hold { named, peer, object: Some(object), began, ended };
+        self.spend(peer, waited, ran, weight);
         if let Some(named) = named {
             let row = self.timing.row(named);
             row.waiting.add(waited, weight);
@@ -123,12 +131,25 @@ impl Tables {
         }
     }
 
+    fn spend(&mut self, peer: PeerId, waited: Duration, ran: Duration, weight: u64) {
+        if let Some(Some(tenant)) = self.tenants.get_mut(peer.0 as usize) {
+            tenant.spent.waited = tenant.spent.waited.wrapping_add(waited.as_nanos() as u64 * weight);
+            tenant.spent.ran += ran.as_nanos() as u64 * weight;
+        }
+    }
+
     /// After a poll of a task, which may be the rest of a method.
     #[inline(always)]
     pub(crate) fn time_poll(&mut self, peer: PeerId, began: Time) {
         if self.last_seen.0 >= began.0 + LONG {
-            self.note_hold(Hold { named: LATEST.get(), peer, object: None, began, ended: self.last_seen });
+            self.count_poll(peer, began);
         }
+    }
+
+    #[cold]
+    fn count_poll(&mut self, peer: PeerId, began: Time) {
+        self.spend(peer, Duration::ZERO, self.last_seen - began, 1);
+        self.note_hold(Hold { named: LATEST.get(), peer, object: None, began, ended: self.last_seen });
     }
 
     pub(crate) fn time_ending(

@@ -8,7 +8,7 @@ use grano_vat::{Contact, Error, PublicKey, Result};
 
 use super::{Node, Transport, scout};
 use crate::Peer;
-use crate::durable::{Backup, LedgerStatus, LoadCheck, PeerEvents};
+use crate::durable::{Backup, Channel, LedgerStatus, LoadCheck, PeerEvents};
 
 impl Node {
     /// The peer of this name, which is created on first use and has the same key ever after.
@@ -18,6 +18,18 @@ impl Node {
     /// this node is serving as a keeper. [`hosted_peers`](Self::hosted_peers) has those.
     pub async fn peer(&self, name: &str) -> Result<Peer> {
         self.durable().peer(name).await
+    }
+
+    /// Finds the peer of this name anywhere in the [fleet](crate::NodeBuilder::fleet), or adds it at a node with room.
+    ///
+    /// It never makes a second peer of one name, however often it is called, and on however many nodes at once. It asks
+    /// every ledger, so a node may be down only if a keeper serves for it. [`peer`](Self::peer) asks none.
+    ///
+    /// # Errors
+    ///
+    /// After 15 s it names the ledger that has not answered. Whatever the error, it is safe to call again.
+    pub async fn add_to_fleet(&self, name: &str) -> Result<crate::Placement> {
+        self.durable().add_to_fleet(name).await
     }
 
     /// The peer of this name, if there is one.
@@ -161,14 +173,14 @@ impl Node {
     where
         F: Future<Output = Result<Vec<u8>>> + Send + 'static,
     {
-        self.durable().answer_fleet(Arc::new(move |question| Box::pin(answer(question))));
+        self.durable().answer_fleet(Channel::Program, Arc::new(move |question| Box::pin(answer(question))));
     }
 
     /// Asks the program of a node of the fleet, which may be this one, and waits that long for its [answer](Self::answer_fleet).
     ///
     /// This needs no ticket and no ledger, so it works on a node that cannot serve its tenants.
     pub async fn ask_node(&self, node: PublicKey, question: Vec<u8>, patience: Duration) -> Result<Vec<u8>> {
-        self.durable().ask_node(node, question, patience).await
+        self.durable().ask_node(Channel::Program, node, question, patience).await
     }
 
     /// Has `keeper` agree to keep for a node that was [added](Self::add_node) and has yet to start, so that it does not

@@ -71,12 +71,18 @@ pub(in crate::durable) struct Canvass<T> {
     hearsay: BTreeMap<PublicKey, Nodes>,
     /// Those whose last answer was that this node is not in their fleet.
     refusers: BTreeSet<PublicKey>,
+    awaits_every_node: bool,
 }
 
 impl<T: DeserializeOwned> Canvass<T> {
     pub fn new(groups: &Arc<Groups>) -> Self {
         let (findings, hearsay, refusers) = Default::default();
-        Self { groups: groups.clone(), findings, hearsay, refusers }
+        Self { groups: groups.clone(), findings, hearsay, refusers, awaits_every_node: true }
+    }
+
+    /// For one round, which does not wait for a node once a keeper has answered for its ledger.
+    pub fn of_ledgers_only(self) -> Self {
+        Self { awaits_every_node: false, ..self }
     }
 
     /// `None` if the node has no fleet to ask.
@@ -135,6 +141,10 @@ impl<T: DeserializeOwned> Canvass<T> {
                     }
                     Err(error) if is_unlisted(&error) => _ = self.refusers.insert(node.key),
                     Err(_) => {}
+                }
+                let has_all = || asked.iter().all(|node| self.findings.contains_key(node));
+                if !self.awaits_every_node && self.findings.len() >= asked.len() && has_all() {
+                    break;
                 }
             }
             next = self

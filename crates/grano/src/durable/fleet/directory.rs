@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use super::Fleet;
 use super::history::History;
 use super::questions::Answerer;
+use super::room::Waits;
 use crate::durable::settings::Trust;
 use crate::durable::{Settings, write_line};
 
@@ -36,7 +37,9 @@ pub(in crate::durable) struct Directory {
     pub(super) history: History,
     /// The seed that has last answered this node. It has links to the whole fleet, since each node asks it.
     pub live_seed: Mutex<Option<Contact>>,
-    pub answerer: Mutex<Option<Answerer>>,
+    /// For each [`Channel`](super::Channel).
+    pub answerers: Mutex<[Option<Answerer>; 2]>,
+    pub(super) waits: Waits,
     /// How often each seed has greeted this node, as it does whenever it starts.
     pub(super) greetings: Mutex<BTreeMap<PublicKey, u64>>,
     expects_fleet: bool,
@@ -88,7 +91,8 @@ impl Directory {
             fleet,
             history: History::load(settings.data_dir()),
             live_seed: Mutex::default(),
-            answerer: Mutex::default(),
+            answerers: Mutex::default(),
+            waits: Waits::default(),
             greetings: Mutex::default(),
             expects_fleet: settings.expects_fleet,
             entries: entries.into(),

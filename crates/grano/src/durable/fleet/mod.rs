@@ -7,9 +7,11 @@ pub(super) mod greetings;
 mod history;
 pub(super) mod membership;
 pub(super) mod news;
+pub(super) mod placement;
 mod questions;
 pub(super) mod requests;
 mod retirement;
+mod room;
 pub(super) mod seeds;
 
 use std::collections::BTreeSet;
@@ -18,6 +20,8 @@ use grano_vat::{Contact, PublicKey};
 
 pub(super) use self::directory::Directory;
 pub use self::membership::FleetChange;
+pub use self::placement::Placement;
+pub(crate) use self::questions::Channel;
 
 /// A ticket names two seeds that are not among its three nodes.
 const ENOUGH_SEEDS: usize = 5;

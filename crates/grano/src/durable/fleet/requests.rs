@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bequests::{self, Removal};
 use super::history::{Change, Changes, Digest, Parts};
-use super::{census, membership, news, questions, retirement};
+use super::{census, membership, news, placement, questions, retirement, room};
 use crate::data;
 use crate::durable::disk::Margin;
 use crate::durable::leadership::group::Groups;
@@ -62,7 +62,7 @@ pub(in crate::durable) enum Request {
     Compare(Digest),
     Trade(Parts, Changes),
     List,
-    Program(Vec<u8>),
+    Program(questions::Channel, Vec<u8>),
     Reshares(HashSet<PublicKey>),
     /// To a seed, which asks everybody.
     AllReshares(HashSet<PublicKey>),
@@ -75,6 +75,9 @@ pub(in crate::durable) enum Request {
     Bequeath(Vec<Removal>),
     /// Only its refusal says anything.
     IsListed,
+    Room,
+    Add(String),
+    Name(String),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -158,7 +161,12 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Compare(digest) => to_bytes(&news::compare(&own.services, digest)?),
             Request::Trade(parts, told) => to_bytes(&news::trade(groups, parts, told)),
             Request::List => to_bytes(&census::listed(groups)),
-            Request::Program(question) => to_bytes(&questions::answer(&own.services, question).await?),
+            Request::Program(channel, question) => {
+                to_bytes(&questions::answer(&own.services, channel, question).await?)
+            }
+            Request::Room => to_bytes(&room::room(own)?),
+            Request::Add(name) => to_bytes(&placement::add(groups, name).await?),
+            Request::Name(name) => to_bytes(&placement::findings(groups, &name).await?),
         })
     }
     .boxed()

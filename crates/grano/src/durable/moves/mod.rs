@@ -17,6 +17,7 @@ mod fitness;
 mod forcing;
 mod lines;
 mod losses;
+mod namesakes;
 mod neighbours;
 mod outdated;
 pub(in crate::durable) mod passes;
@@ -26,7 +27,7 @@ mod roll_call;
 mod rows;
 mod sightings;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 mod traces;
 
 use std::collections::HashMap;
@@ -44,6 +45,7 @@ pub(super) use self::copying::Page;
 pub(super) use self::departure::{move_tenant, outcome};
 pub(super) use self::fitness::Offer;
 pub(super) use self::losses::{LOST, hear_of_losses, report_losses};
+pub(super) use self::namesakes::Namesake;
 pub use self::restoring::PeerRestore;
 pub(super) use self::roll_call::{RollCall, answer_roll, call_the_roll};
 pub(super) use self::rows::{Arrival, Away, Gone, Tail};
@@ -75,6 +77,7 @@ pub(super) struct Moves {
     pub newly_removed: Mutex<Vec<PublicKey>>,
     /// Held while the ledger's node retires.
     pub retiring: AsyncRwLock<()>,
+    pub claims: super::fleet::placement::Claims,
 }
 
 impl LeaderTerm {

@@ -1,6 +1,7 @@
 //! A crash, a cut line or a restore at each step of a move.
 
 mod forks;
+pub(in crate::durable) mod placing;
 mod retiring;
 mod seeds;
 mod upgrading;
