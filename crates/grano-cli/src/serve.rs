@@ -88,7 +88,7 @@ pub(crate) async fn run(
             drop(flushes_the_log);
             return Err(restart::replace_process());
         };
-        let restart = async |setback| start(NodeConfig::load(&config.path)?, &kinds, setback).await;
+        let restart = async |setback| start(config.reload()?, &kinds, setback).await;
         started = match restart(None).await {
             Ok(started) => started,
             Err(failure) => {
@@ -104,6 +104,7 @@ pub(crate) async fn run(
 /// Reads each file that a start reads, apart from the data. It changes nothing and binds no port.
 pub(crate) fn check(config: &NodeConfig, hooks: &Hooks) -> Outcome {
     log_level(config)?;
+    config.check_volume()?;
     hooks.check_settings(config)?;
     config.check_against(secrets::read_key(&config.key_file)?.public())?;
     grano::internals::Relays::advertise(&config.relay_tickets()?, &mut config.hints())?;
@@ -119,6 +120,7 @@ struct Started {
 
 async fn start(mut config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<String>) -> Outcome<Started> {
     crate::stock::limit_objects_to(config.object_bytes);
+    config.check_volume()?;
     check_data_is_there(&config)?;
     // The node sees to its own links, but OCapN dials by itself.
     if grano::Purpose::of(&config.data_dir).map_err(|error| Failure::new(Exit::Io, error))?
@@ -240,6 +242,7 @@ async fn serve(
             metrics = Some(listener.local_addr()?.to_string());
             tasks.spawn(monitor::serve_http(listener, monitor.clone(), hooks.metrics.clone()));
         }
+        tasks.spawn(monitor::systemd::report(monitor.clone()));
         let id = format_contact(&node.contact());
         tracing::info!(
             id,
@@ -285,7 +288,11 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
         .grace(config.grace);
     builder = builder.keepers(config.keepers.clone()).keeps_for(config.keeps_for.clone());
     builder = builder.witness(config.witness()).dial_policy(config.dial);
-    builder = builder.memory_budget(config.memory_budget).quotas(config.quotas.clone());
+    builder = config
+        .memory_budget
+        .into_iter()
+        .fold(builder, NodeBuilder::memory_budget)
+        .quotas(config.quotas.clone());
     if config.fleet.is_some() {
         builder = builder.expect_fleet();
     }
@@ -363,7 +370,9 @@ fn check_admin_file(config: &NodeConfig) -> Outcome {
 fn node_key(config: &NodeConfig) -> Outcome<SecretKey> {
     // Only a node that nobody knows yet may make up an identity.
     let is_new = !config.data_dir.exists() && config.keepers.is_empty() && config.keeps_for.is_empty();
-    let key = if is_new && !config.key_file.exists() {
+    let may_write =
+        config.environment.volume.as_ref().is_none_or(|volume| config.key_file.starts_with(volume));
+    let key = if is_new && may_write && !config.key_file.exists() {
         secrets::create_key(&config.key_file)?
     } else {
         secrets::read_key(&config.key_file)?

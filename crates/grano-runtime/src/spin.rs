@@ -25,14 +25,16 @@ pub(crate) struct Spin {
 
 impl Spin {
     pub(crate) fn new() -> Self {
-        let usable = std::thread::available_parallelism().map_or(1, usize::from);
-        Self::with_cores(usable, sched_getaffinity(None).map_or(usable, |cores| cores.count() as usize))
+        Self::with_cores(
+            crate::Limits::read().cores,
+            sched_getaffinity(None).map_or(1, |cores| cores.count()),
+        )
     }
 
-    /// For a process that may run on `allowed` cores, and whose quota lets it keep `usable` of them busy.
-    fn with_cores(usable: usize, allowed: usize) -> Self {
+    /// For a process that may run on `allowed` cores, and whose `quota` lets it keep so many of them busy.
+    fn with_cores(quota: Option<f64>, allowed: u32) -> Self {
         Self {
-            longest: if usable < allowed { Duration::ZERO } else { SHORT },
+            longest: if quota.is_some_and(|quota| quota < allowed.into()) { Duration::ZERO } else { SHORT },
             streak: 0,
             needed: SHORTEST_STREAK,
         }
@@ -64,7 +66,7 @@ mod tests {
 
     /// How many of 10,000 waits spin. `wait` is told whether this one does.
     fn spins(wait: impl FnMut(bool) -> Duration) -> usize {
-        spins_of(Spin::with_cores(4, 4), wait)
+        spins_of(Spin::with_cores(Some(4.0), 4), wait)
     }
 
     fn spins_of(mut spin: Spin, mut wait: impl FnMut(bool) -> Duration) -> usize {
@@ -86,7 +88,8 @@ mod tests {
 
     #[test]
     fn a_process_with_a_cpu_quota_never_spins() {
-        assert_eq!(spins_of(Spin::with_cores(1, 4), |_| SHORT / 2), 0);
+        assert_eq!(spins_of(Spin::with_cores(Some(1.0), 4), |_| SHORT / 2), 0);
+        assert_eq!(spins_of(Spin::with_cores(Some(0.5), 1), |_| SHORT / 2), 0);
     }
 
     #[test]

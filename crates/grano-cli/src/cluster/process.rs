@@ -29,7 +29,9 @@ impl NodeProcess {
             .open(&log_path)
             .map_err(Failure::io("write", &log_path))?;
         let program = std::env::current_exe()?;
-        let mut child = Command::new(&program)
+        let mut command = Command::new(&program);
+        crate::config::Environment::variables().for_each(|variable| _ = command.env_remove(variable));
+        let mut child = command
             .args(["node", "--supervised", "--config"])
             .arg(&folder)
             .stdin(Stdio::piped())

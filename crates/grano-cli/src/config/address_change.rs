@@ -27,9 +27,9 @@ impl NodeConfig {
         advertise: &[Hint],
         listen: Option<Address>,
     ) -> Outcome<(Address, FormerFile)> {
+        self.check_address_is_the_files()?;
         let listen = listen.or_else(|| self.listen_for(advertise)).unwrap_or_else(|| self.listen.clone());
-        // Renaming over a symbolic link would leave the real file as it was.
-        let path = self.path.canonicalize().map_err(Failure::io("read", &self.path))?;
+        let path = super::environment::real(&self.path)?;
         let text = std::fs::read_to_string(&path).map_err(Failure::io("read", &path))?;
         let mut document: toml_edit::DocumentMut =
             text.parse().map_err(|error| Failure::new(Exit::Config, error))?;
@@ -46,7 +46,7 @@ impl NodeConfig {
                 document.entry("metrics").or_insert(toml_edit::value(metrics.to_string()));
             }
         }
-        Self::parse(&self.path, &document.to_string())?.fleet_if_present()?;
+        Self::parse(&self.path, &document.to_string(), &self.environment)?.fleet_if_present()?;
         // The node has its present port itself.
         let trial =
             listen.with_port(if listen.port == self.listen.port { 0 } else { listen.port }).to_string();

@@ -10,7 +10,7 @@ use super::{FLEET, contact};
 use crate::failure::Outcome;
 use crate::secrets::PrivateFile;
 
-const FILE_NAME: &str = "fleet.toml";
+pub(super) const FILE_NAME: &str = "fleet.toml";
 /// What a new node's configuration says of it.
 pub(crate) const CONFIG_LINES: &str = "\n# The list of all your nodes.\nfleet = \"fleet.toml\"\n";
 

@@ -1,7 +1,6 @@
 //! Keeps the file's `keepers` in step with the ledger, since a node that loses its disk has only the file.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
 
 use grano::{Contact, PublicKey};
 
@@ -10,44 +9,43 @@ use super::fleet_change::save_lists;
 use crate::failure::{Exit, Failure, Outcome};
 use crate::secrets::PrivateFile;
 
-pub(crate) struct KeeperChange {
-    path: PathBuf,
+pub(crate) struct KeeperChange<'a> {
+    config: &'a NodeConfig,
     pub old: PublicKey,
 }
 
-impl KeeperChange {
+impl<'a> KeeperChange<'a> {
     /// `old` is the start of a keeper's key, or its whole id. After an interrupted change it may be only
     /// in the file, or only among the ledger's `keepers`. `None` if it is in neither, and `new` is in both.
     pub(crate) fn plan(
-        path: &Path,
+        config: &'a NodeConfig,
         old: &str,
         new: &Contact,
         keepers: Vec<Contact>,
     ) -> Outcome<Option<Self>> {
         let start = old.split('@').next().unwrap_or_default().trim().to_lowercase();
-        let configured = NodeConfig::load(path)?.keepers;
+        let configured = config.reload()?.keepers;
         let keys = configured.iter().chain(&keepers).map(|keeper| keeper.key);
         let leaving: BTreeSet<_> = keys.filter(|key| key.to_string().starts_with(&start)).collect();
         if leaving.is_empty() && configured.contains(new) && keepers.iter().any(|it| it.key == new.key) {
             return Ok(None);
         }
         let (Some(&old), 1) = (leaving.first(), leaving.len()) else {
-            let message = format!("`{start}` is not the start of one keeper's key in {}", path.display());
+            let message =
+                format!("`{start}` is not the start of one keeper's key in {}", config.path.display());
             return Err(Failure::new(Exit::BadInput, message));
         };
-        // Renaming over a symbolic link would leave the real file with the old keeper.
-        let path = path.canonicalize().map_err(Failure::io("read", path))?;
         // Find out now whether the file can be rewritten.
-        PrivateFile::stage(&path)?;
-        Ok(Some(Self { path, old }))
+        PrivateFile::stage(&config.keeping_file()?)?;
+        Ok(Some(Self { config, old }))
     }
 
     /// Returns the key of the keeper that left.
     pub(crate) fn save(self, keepers: &[Contact]) -> Outcome<String> {
         // The keeper that stays keeps its place.
-        let (mut keepers, earlier) = (keepers.to_vec(), NodeConfig::load(&self.path)?.keepers);
+        let (mut keepers, earlier) = (keepers.to_vec(), self.config.reload()?.keepers);
         keepers.sort_by_key(|keeper| earlier.iter().all(|it| it.key != keeper.key));
-        save_lists(&self.path, &[("keepers", &keepers)])?;
+        save_lists(&self.config.keeping_file()?, &[("keepers", &keepers)])?;
         Ok(self.old.to_string())
     }
 }

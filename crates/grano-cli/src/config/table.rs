@@ -29,6 +29,10 @@ impl<'a> Table<'a> {
         }
     }
 
+    pub(super) fn set(&mut self, name: &str, value: Value) {
+        self.values.insert(name.to_owned(), value);
+    }
+
     pub(super) fn optional<T>(
         &self,
         key: Key,

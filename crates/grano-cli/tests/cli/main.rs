@@ -38,3 +38,4 @@ mod targets;
 mod tenants;
 mod traces;
 mod upgrades;
+mod volumes;

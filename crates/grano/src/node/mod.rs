@@ -96,6 +96,7 @@ impl Transport {
 pub struct NodeBuilder {
     key: Option<SecretKey>,
     config: Config,
+    is_budget_given: bool,
     net: NetConfig,
     seeds: Vec<Contact>,
     relaying: relays::Settings,
@@ -137,17 +138,18 @@ impl NodeBuilder {
         self
     }
 
-    /// Sets the bytes that all peers' tables and queued messages may use together. The default is 2 GiB.
+    /// Sets the bytes that all peers' tables and queued messages may use together. The default is 2 GiB, or half
+    /// the memory limit of the process's cgroup if that is less.
     ///
     /// No peer gets more than a quarter of it, and a full node still leaves room for a newcomer.
     pub fn memory_budget(mut self, bytes: usize) -> Self {
-        self.config.memory_budget = bytes;
+        (self.config.memory_budget, self.is_budget_given) = (bytes, true);
         self
     }
 
     /// Replaces all protocol settings: the lease, the certificate lifetime, the quotas and the rest.
     pub fn config(mut self, config: Config) -> Self {
-        self.config = config;
+        (self.config, self.is_budget_given) = (config, true);
         self
     }
 
@@ -205,6 +207,9 @@ impl NodeBuilder {
         #[cfg(feature = "ledger")]
         self.isolate_if_drill()?;
         self.relaying.apply(&mut self.net)?;
+        if let Some(limit) = grano_runtime::Limits::read().memory.filter(|_| !self.is_budget_given) {
+            self.config.memory_budget = (limit / 2).min(self.config.memory_budget as u64) as usize;
+        }
         #[cfg(feature = "ledger")]
         self.durable.refuse_twin(self.key.as_ref(), &self.net).await?;
         #[cfg(feature = "ledger")]

@@ -95,7 +95,7 @@ async fn place(groups: Arc<Groups>, name: String) -> Result<Placement> {
     loop {
         let trying = async {
             let node = choose(&groups).await?;
-            groups.ask_within(PATIENCE + 2 * FOR_ANSWER, &node, Request::Add(name.clone())).await
+            groups.ask_within(2 * PATIENCE, &node, Request::Add(name.clone())).await
         };
         let error = match trying.await {
             Ok(placement) => return Ok(placement),
@@ -182,6 +182,8 @@ async fn ask_fleet(groups: &Arc<Groups>, name: &str) -> Verdict {
 pub(super) async fn add(groups: &Arc<Groups>, name: String) -> Result<Placement> {
     records::check_name("the peer's name", &name)?;
     let (own, began) = (&groups.own, Instant::now());
+    // It may have just started.
+    let _ = tokio::time::timeout(FOR_ANSWER, own.serving()).await;
     let term = own.leased().ok_or_else(moved)?;
     let (mut claim, mut earlier, mut yields) = (None, Vec::new(), false);
     loop {
@@ -206,7 +208,7 @@ pub(super) async fn add(groups: &Arc<Groups>, name: String) -> Result<Placement>
         if began.elapsed() >= PATIENCE || term.is_ended() {
             return Err(Error::not_delivered(format_args!("nothing was added, since {why}")));
         }
-        sleep(ASK_AGAIN + began.elapsed() / 4).await;
+        sleep((began.elapsed() / 4).clamp(ASK_AGAIN, FOR_ANSWER / 2)).await;
     }
 }
 
