@@ -24,7 +24,7 @@ async fn main() -> anyhow::Result<()> {
     let mint = async |number: usize| {
         let (owner, key) = (node.peer(&(number % tenants).to_string()).await?, number.to_string());
         owner.create(&key, Empty).await?;
-        grano::Result::Ok(owner.mint::<Empty>(&key).outright().await?.into_ticket().to_string())
+        anyhow::Ok(owner.mint::<Empty>(&key).outright().await?.into_ticket().to_string())
     };
     let tickets: Vec<_> = stream::iter(0..objects).map(mint).buffered(1024).try_collect().await?;
     node.close().await;
