@@ -19,7 +19,7 @@ impl Page {
     }
 
     pub fn accept(&self, page: Ref<Page>, number: u64) -> Reply<u64> {
-        page.read(number)
+        Reply::later(page.read(number))
     }
 }
 
