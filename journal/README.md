@@ -97,6 +97,8 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A restored tenant is served only after a census](asking-the-fleet.md)
 - [Membership heals, and has no master](membership-without-a-master.md)
 - [One view of the fleet, and a rolling restart](one-view-of-the-fleet.md)
+- [Placing tenants with no list of names, and rebalancing by waits](placement.md)
+- [A node in a container](containers.md)
 - [Timing every method for about 1%](timing-methods.md)
 - [Spans, without the OpenTelemetry crates](spans.md)
 - [A stop counts the messages on a promise that breaks](stop-counts-broken-promises.md)

@@ -17,4 +17,7 @@ A wait for a lock still spins, for up to 2 ms. The fix itself was not run under 
 **Test.** `a_process_with_a_cpu_quota_never_spins`.
 
 **Checked against mock cgroup files** of both versions, in a private mount namespace. On four cores, quotas of 0.5 and 3.5 stopped the spinning, as did one of 2 on the parent group. No quota, a malformed one, or one of 4 left it on.
-Half a core on one core left it on too, so that case stays a known issue.
+Half a core on one core left it on too.
+
+**That last case** was fixed with [the containers](../containers.md). The runtime now reads the quota itself, in `cgroup.rs`, and keeps its fraction. The test above has that case, and two more in that file have both versions of cgroups.
+It has still not been run under a real quota.
