@@ -68,6 +68,6 @@ fn main() -> Fallible<ExitCode> {
             let loading = load(tickets, rate.parse()?, seconds.parse()?, seed.parse()?);
             tokio::runtime::Runtime::new()?.block_on(loading).map(|()| ExitCode::SUCCESS)
         }
-        _ => Ok(grano_cli::App::new().saved::<Page>("page").run()),
+        _ => Ok(grano_cli::App::new().saved::<Page>("page").follows("page").run()),
     }
 }

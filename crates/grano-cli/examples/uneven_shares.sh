@@ -8,7 +8,7 @@ set -euo pipefail
 grano=$(realpath "$1") seed=$2 rate=${3:-4000} started=()
 mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
 cd "$(mktemp -d)"
-trap 'kill -9 "${started[@]}"; wait; rm -r "$PWD"' EXIT
+trap 'exec 2> /dev/null; kill -9 "${started[@]}"; wait; rm -r "$PWD"' EXIT
 start() {
     taskset -c "${cores[$1]}" "$grano" node -c "node$1" > /dev/null 2> "node$1.log" &
     started+=($!)

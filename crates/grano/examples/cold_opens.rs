@@ -1,4 +1,4 @@
-//! Opens saved objects after a restart, 256 at a time, and holds them all. Prints what each takes of the host's budget.
+//! Opens saved objects after a restart, 256 at a time, and holds and watches them all. Prints what each takes of the host's budget.
 //!
 //! `cargo run --release --example cold_opens -- OBJECTS TENANTS BUDGET_MEGABYTES`
 
@@ -35,7 +35,7 @@ async fn main() -> anyhow::Result<()> {
     let mut opens = stream::iter(&tickets).map(open).buffered(256);
     while let Some(opened) = opens.next().await {
         let Ok(object) = opened.inspect_err(|error| println!("{error}")) else { break };
-        held.push(object);
+        held.push((object.broken(), object));
     }
     let each = node.stats().budget_bytes / held.len();
     println!("{} are open after {:.1?}, at {each} bytes of the budget each", held.len(), began.elapsed());
