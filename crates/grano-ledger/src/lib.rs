@@ -57,7 +57,7 @@ pub use batch::{BULK, Batch, MAX_BATCH, MAX_KEY, has_bulk};
 pub use config::{BoxFuture, Config, Member, MemberId, Transport};
 pub use driver::TestBed;
 pub use error::{Error, Result};
-pub use folder::{Folder, Lock};
+pub use folder::{FORMAT_VERSION, Folder, Lock};
 pub use leadership::{Commit, Leadership, Lease, Notice};
 pub use ledger::{CaughtUp, Ledger};
 pub use own_folder::own_folder_in;

@@ -492,3 +492,74 @@ async fn a_reference_behind_two_logins_names_nobody_after_it_has_followed() -> R
     assert_eq!(left.user().await?.0, None);
     Ok(())
 }
+
+/// Each tenant has a ledger of its own after the move, so the login is named by a voucher.
+#[tokio::test(start_paused = true)]
+async fn an_alarm_or_a_listener_still_ends_with_its_login_once_their_tenants_have_parted() -> Result<()> {
+    for (moves_carol, logs_out) in [(false, false), (false, true), (true, false), (true, true)] {
+        let office = Office::new(true, Other::Neighbour).await?;
+        let (ring, (login, first)) = (&office.ring, office.log_in(HOUR).await?);
+        let (carols, daves) = (ring.ticket(CAROL, |it| it).await?, ring.book(DAVE).await?);
+        let erins = office.other.mint::<Book>("book").outright().await?.into_ticket();
+        let book = first.linked().await?;
+        book.share_by_alarm().await?;
+        book.watch(&daves).await?;
+        let mover = if moves_carol { &office.carol } else { &office.other };
+        ring.node(CAROL).move_peer(mover, ring.node(2).key()).await?;
+        ring.open(&erins).announce().await?;
+        sleep(MINUTE / 6).await;
+        let heard = daves.heard().await?.unwrap();
+        let share = heard.share(Book::VIEWER).await?;
+
+        if logs_out {
+            assert!(ring.open(&carols).revoke(login.id()).await?);
+        }
+        sleep(MINUTE * 2).await;
+        ring.open(&erins).announce().await?;
+        sleep(MINUTE / 6).await;
+        assert_eq!(daves.heard().await?.unwrap().edit().await.is_err(), logs_out, "{moves_carol}");
+        assert_eq!(ring.open(&erins).shares().await?.len(), if logs_out { 1 } else { 2 }, "{moves_carol}");
+        assert_views(&ring.open(&share)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_from_before_her_logout_brings_back_no_alarm_or_listener_of_that_login() -> Result<()> {
+    let mut office = Office::new(false, Other::Remote).await?;
+    let ((login, first), daves) = (office.log_in(HOUR).await?, office.ring.book(DAVE).await?);
+    first.share_by_alarm().await?;
+    first.watch(&daves).await?;
+    let backup = office.carol.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat();
+    office.carol.revoke(login.id()).await?;
+    office.carol = office.ring.restore_carol(&backup).await?;
+    office.carol.reopen_all().await?;
+    sleep(MINUTE * 2).await;
+    office.ring.book(CAROL).await?.announce().await?;
+    sleep(MINUTE).await;
+    assert!(daves.heard().await?.is_none());
+    assert_eq!(office.shares().await?, []);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_login_that_ends_while_its_holder_is_away_from_a_move_does_not_follow() -> Result<()> {
+    for expires in [false, true] {
+        let office = Office::new(true, Other::Remote).await?;
+        let (ring, (login, first)) = (&office.ring, office.log_in(MINUTE / 15).await?);
+        let (carols, books) = (ring.ticket(CAROL, |it| it).await?, both(&first).await?);
+        // She gets her passes, and cannot show them yet.
+        ring.network.cut(&ring.alice, ring.node(DAVE));
+        ring.node(CAROL).move_peer(&office.carol, ring.node(DAVE).key()).await?;
+        if expires {
+            sleep(MINUTE / 15).await;
+        } else {
+            assert!(ring.bob.open::<Book>(&carols).revoke(login.id()).await?);
+        }
+        ring.network.heal();
+        for book in books.iter().chain([&first]) {
+            assert!(book.edit().await.is_err(), "{expires}");
+        }
+    }
+    Ok(())
+}

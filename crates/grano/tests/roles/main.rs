@@ -6,7 +6,10 @@ mod live;
 mod logins;
 mod posts;
 mod ring;
+mod rollbacks;
 mod saved;
+mod wandering;
+mod writes;
 
 use std::time::Duration;
 

@@ -1,5 +1,7 @@
 //! Three nodes that keep each other's ledgers. Carol and Dave each have a saved book, and Alice and Bob have no ledger.
 
+use std::time::Duration;
+
 use grano::testing::Network;
 use grano::{
     CallKey, Contact, Data, Fleet, GrantId, Mint, Node, Peer, Promise, Ref, Result, Role, SavedRef,
@@ -15,6 +17,7 @@ pub struct Book {
     edits: u32,
     refunds: u32,
     link: Option<SavedRef<Book>>,
+    watchers: Vec<SavedRef<Book>>,
     heard: Unsaved<Option<Ref<Book>>>,
 }
 
@@ -72,6 +75,19 @@ impl Book {
         grano::Reply::later(self.linked().hear(grano::this::<Self>()))
     }
 
+    #[role(viewer)]
+    pub async fn watch(this: &This<Self>, watcher: Ref<Book>) -> Result<()> {
+        let watcher = Ref::save(&watcher).await?;
+        this.update(|it| it.watchers.push(watcher)).await
+    }
+
+    /// Sends this book to each watcher that still listens.
+    pub fn announce(&self) {
+        for watcher in &self.watchers {
+            _ = watcher.get().oneway().hear(grano::this::<Self>());
+        }
+    }
+
     pub fn hear(&mut self, news: Ref<Book>) {
         *self.heard = Some(news);
     }
@@ -113,6 +129,20 @@ impl Book {
 
     pub async fn log_out(_: &This<Self>) -> Result<bool> {
         Peer::current().unwrap().revoke(grano::access()?.login().unwrap()).await
+    }
+
+    pub async fn log_in(_: &This<Self>, account: GrantId, lifetime: Duration) -> Result<Ticket> {
+        Ok(Peer::current().unwrap().log_in(account, lifetime).await?.into_ticket())
+    }
+
+    pub async fn revoke(_: &This<Self>, grant: GrantId) -> Result<bool> {
+        Peer::current().unwrap().revoke(grant).await
+    }
+
+    /// Its tenant's grants that were made under another, except logins.
+    pub async fn shares(_: &This<Self>) -> Result<Vec<GrantId>> {
+        let grants = Peer::current().unwrap().grants().await?;
+        Ok(grants.iter().filter(|it| !it.parents.is_empty() && !it.login).map(|it| it.id).collect())
     }
 
     pub fn edit_once(&mut self, #[once] key: CallKey) -> u32 {
@@ -162,7 +192,11 @@ pub const DAVE: usize = 1;
 
 impl Ring {
     pub async fn start(has_keepers: bool) -> Result<Self> {
-        let (network, folder) = (Network::new(), TempDir::new().unwrap());
+        Self::start_on(Network::new(), has_keepers).await
+    }
+
+    pub async fn start_on(network: Network, has_keepers: bool) -> Result<Self> {
+        let folder = TempDir::new().unwrap();
         let (alice, bob) = (network.peer().await, network.peer().await);
         let keys = [(); 3].map(|()| network.key());
         let mut ring = Self { network, keys, folder, has_keepers, nodes: Default::default(), alice, bob };

@@ -5,6 +5,7 @@
 use std::iter::once;
 
 use bytes::{Buf, BytesMut};
+use grano_ledger::FORMAT_VERSION;
 use grano_vat::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
@@ -16,12 +17,15 @@ use crate::durable::leadership::group::Tenant;
 use crate::durable::ledger_error;
 use crate::durable::records::{self, from_bytes, to_bytes};
 
-/// It ends in the number of the format.
-const HEADER: &[u8] = b"grano tenant\0\0\0\x06";
-/// Its end has no closing.
-const HEADER_OF_5: &[u8] = b"grano tenant\0\0\0\x05";
+/// The first format that had such backups. Its end has no closing.
+const FIRST_FORMAT: u32 = 5;
 const PREFIX: usize = size_of::<u32>() + blake3::OUT_LEN;
 const LARGEST_PIECE: usize = 2 * grano_ledger::MAX_BATCH;
+
+/// It has the records' format, since an earlier program would drop what it does not know, such as a grant's roles.
+fn header(format: u32) -> Vec<u8> {
+    [&b"grano tenant"[..], &format.to_be_bytes()].concat()
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Piece {
@@ -78,7 +82,7 @@ impl Peer {
                 let hash = hasher.update(&bytes).finalize();
                 Ok([&(bytes.len() as u32).to_be_bytes()[..], hash.as_bytes(), &bytes].concat())
             });
-            Ok(PeerBackup(Box::new(once(Ok(HEADER.to_vec())).chain(pieces))))
+            Ok(PeerBackup(Box::new(once(Ok(header(FORMAT_VERSION))).chain(pieces))))
         };
         services.finish(beginning).await
     }
@@ -105,7 +109,8 @@ impl Reader {
         if self.unread.len() < PREFIX {
             return Ok(None);
         } else if !std::mem::replace(&mut self.has_header, true) {
-            return if [HEADER, HEADER_OF_5].contains(&&self.unread.split_to(HEADER.len())[..]) {
+            let found = self.unread.split_to(header(FORMAT_VERSION).len());
+            return if (FIRST_FORMAT..=FORMAT_VERSION).any(|format| found == header(format)) {
                 self.next_piece()
             } else {
                 Err(damaged())
