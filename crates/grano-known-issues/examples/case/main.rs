@@ -14,6 +14,7 @@ mod cases {
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod old_restore_revives_saved_reference;
+    pub mod open_tickets_fill_budget;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
     pub mod retirement_strands_ward;
@@ -40,6 +41,7 @@ fn main() -> Fallible<()> {
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())
         }
+        "open_tickets_fill_budget" => finish(virtual_time()?, open_tickets_fill_budget::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
         "retirement_strands_ward" => finish(virtual_time()?, retirement_strands_ward::run()),
