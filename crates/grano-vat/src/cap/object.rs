@@ -132,10 +132,12 @@ impl Object {
         })
     }
 
-    /// Where the servant is, as a hint for the cache.
+    /// Where the servant is, as a hint for the cache. One with no state is nowhere, and the processor would search the
+    /// page tables for it every time.
     #[inline]
     pub fn state_address(&self) -> Option<*const ()> {
-        Some(std::ptr::from_ref(self.servant.try_read()?.as_deref()?).cast())
+        let servant = self.servant.try_read()?;
+        Some(std::ptr::from_ref(servant.as_deref().filter(|it| size_of_val(*it) > 0)?).cast())
     }
 
     /// What is left to drop, in order, now that the servant has been taken out.

@@ -19,6 +19,8 @@ use grano_wire::ObjectId;
 
 use super::MAX_WORKERS;
 
+/// A node that can have only one worker still asks whether anything waits for an object that is handed on.
+const LONE_ROWS: usize = 1 << 12;
 const FIRST_ROWS: usize = 1 << 17;
 const LATER_ROWS: usize = 1 << 21;
 /// A row is its worker's number, plus this much for each claim.
@@ -58,7 +60,7 @@ impl Rows {
 
 impl Claims {
     pub fn new(max_workers: usize) -> Claims {
-        Claims { first: Rows::new(if max_workers > 1 { FIRST_ROWS } else { 1 }), later: OnceLock::new() }
+        Claims { first: Rows::new(if max_workers > 1 { FIRST_ROWS } else { LONE_ROWS }), later: OnceLock::new() }
     }
 
     /// Call it under every worker's lock, as another joins.
