@@ -140,7 +140,7 @@ impl Pacer {
         let node = workers.iter().fold(Rates::default(), |sum, it| sum.with(it.0, |one, other| one + other));
         let need = ramp(node.busy, NODE_LOAD).max(ramp(own.busy, WORKER_LOAD));
         let gain = ramp(node.at_sockets / node.busy, SOCKETS_PART)
-            .min(ramp(node.bytes / node.flushes, PACKET_BYTES.map(|it| it * knob!("K_BYTES", 100) as f32 / 100.)));
+            .min(ramp(node.bytes / node.flushes, PACKET_BYTES));
         self.stride = Stride(if is_busy { need.min(gain) } else { 0. });
         workers[worker].1 = self.stride;
     }

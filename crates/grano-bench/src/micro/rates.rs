@@ -124,9 +124,7 @@ pub async fn share(stage: &Stage, args: &Args) -> Result<Value> {
     });
     let figures = loops.measure(args.seconds(), &[&carol.process, &bob.process]).await?;
     drop(objects);
-    if std::env::var("K_HASTY").is_err() {
-        expect_live(&carol, 0).await?;
-    }
+    expect_live(&carol, 0).await?;
     Ok(figures)
 }
 

@@ -16,7 +16,7 @@ use crate::mailbox::sweep::sweep;
 use crate::mailbox::{Delivery, Source};
 use crate::run::invoke::{self, Underway};
 use crate::run::schedule::{
-    ALL, Job, REMAINS_PER_JOB, URGENT, Work, has_protocol_jobs, next_check, next_job, next_slow_job,
+    Job, REMAINS_PER_JOB, URGENT, Work, has_protocol_jobs, next_check, next_job, next_slow_job,
     next_urgent_job,
 };
 use crate::turn::Context;
@@ -32,9 +32,8 @@ pub(crate) enum Effect {
 }
 
 /// A slice may overrun until it has had this many jobs, so that their output shares packets and ledger entries.
-pub const FEW_JOBS: usize = 64;
+const FEW_JOBS: usize = 64;
 const OVERRUN: Duration = Duration::from_micros(250);
-const PEERS_COUNTED: usize = 8;
 const EFFECTS_PER_JOB: usize = 16;
 /// Each method that can go on does so before the next begins, or under overload none would end. This bounds that.
 const POLLS_PER_MESSAGE: usize = 256;
@@ -50,22 +49,13 @@ impl Vat {
 
     /// The same until about `end`. A thread that is short of CPU still runs one.
     pub fn run_until(&self, end: Time) -> usize {
-        self.run_slice(end, FEW_JOBS)
-    }
-
-    /// The same, and a little longer if it has yet to run `wanted` jobs.
-    pub fn run_slice(&self, end: Time, wanted: usize) -> usize {
         let latest = end + OVERRUN;
-        self.run_jobs(|done, now| done == 0 || now < end || done < wanted && now < latest, next_job)
+        self.run_jobs(|done, now| done == 0 || now < end || done < FEW_JOBS && now < latest, next_job)
     }
 
-    /// About how many jobs are waiting at this thread's worker. It looks at only the first few peers.
-    pub fn waiting_jobs(&self) -> usize {
-        let state = self.workers.current().lock();
-        let Tables { runnable, tenants, effects, .. } = &*state.host;
-        let first = runnable[ALL].iter().take(PEERS_COUNTED).filter_map(|peer| tenants[peer.0 as usize].as_ref());
-        let theirs: usize = first.map(|tenant| tenant.mailbox.len() + tenant.tasks.len()).sum();
-        effects.len() + theirs + runnable[ALL].len().saturating_sub(PEERS_COUNTED)
+    /// The same, however few jobs that leaves to share packets.
+    pub fn run_strictly_until(&self, end: Time) -> usize {
+        self.run_jobs(|done, now| done == 0 || now < end, next_job)
     }
 
     /// Like [`Vat::run`], but only for the protocol's own work, which keeps links alive and cannot block.
