@@ -119,7 +119,7 @@ async fn a_slice_of_jobs_ends_on_time() {
         peer.spawn(async { std::thread::sleep(Duration::from_millis(1)) }).detach();
     }
     // More would look like a blocked thread, and bring in another.
-    assert_eq!(node.driver.runtime.run_jobs(Duration::from_micros(500)), (1, true));
+    assert_eq!(crate::slice::run_jobs(vat, Duration::from_micros(500)), (1, true));
     vat.halt();
 }
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use grano_proto::{Declined, PeerId, Permit};
+use async_task::Runnable;
+use grano_proto::{Declined, PeerId, Permit, prefetch};
 use grano_wire::{Result, Time};
 
 use crate::call::slot::Notice;
@@ -16,7 +17,7 @@ use crate::mailbox::sweep::sweep;
 use crate::mailbox::{Delivery, Source};
 use crate::run::invoke::{self, Underway};
 use crate::run::schedule::{
-    Job, REMAINS_PER_JOB, URGENT, Work, has_protocol_jobs, next_check, next_job, next_slow_job,
+    ALL, Job, REMAINS_PER_JOB, URGENT, Work, has_protocol_jobs, next_check, next_job, next_slow_job,
     next_urgent_job,
 };
 use crate::turn::Context;
@@ -31,9 +32,9 @@ pub(crate) enum Effect {
     Chore(Box<dyn FnOnce() + Send>),
 }
 
-/// A slice may overrun until it has had this many jobs, so that their output shares packets and ledger entries.
-const FEW_JOBS: usize = 64;
 const OVERRUN: Duration = Duration::from_micros(250);
+/// Each later peer in line is taken to have one job.
+const PEERS_COUNTED: usize = 8;
 const EFFECTS_PER_JOB: usize = 16;
 /// Each method that can go on does so before the next begins, or under overload none would end. This bounds that.
 const POLLS_PER_MESSAGE: usize = 256;
@@ -47,15 +48,20 @@ impl Vat {
         self.run_jobs(|done, _| done < max_jobs, next_job)
     }
 
-    /// The same until about `end`. A thread that is short of CPU still runs one.
-    pub fn run_until(&self, end: Time) -> usize {
+    /// The same until `end`, or a little longer if it has yet to run `wanted`. A thread that is short of CPU still runs one.
+    pub fn run_until(&self, end: Time, wanted: usize) -> usize {
         let latest = end + OVERRUN;
-        self.run_jobs(|done, now| done == 0 || now < end || done < FEW_JOBS && now < latest, next_job)
+        self.run_jobs(|done, now| done == 0 || now < end || done < wanted && now < latest, next_job)
     }
 
-    /// The same, however few jobs that leaves to share packets.
-    pub fn run_strictly_until(&self, end: Time) -> usize {
-        self.run_jobs(|done, now| done == 0 || now < end, next_job)
+    /// About how many jobs are waiting at this thread's worker.
+    pub fn waiting_jobs(&self) -> usize {
+        let state = self.workers.current().lock();
+        let Tables { runnable, tenants, effects, .. } = &*state.host;
+        let first =
+            runnable[ALL].iter().take(PEERS_COUNTED).filter_map(|peer| tenants[peer.0 as usize].as_ref());
+        let theirs: usize = first.map(|tenant| tenant.mailbox.len() + tenant.tasks.len()).sum();
+        effects.len() + theirs + runnable[ALL].len().saturating_sub(PEERS_COUNTED)
     }
 
     /// Like [`Vat::run`], but only for the protocol's own work, which keeps links alive and cannot block.
@@ -206,6 +212,7 @@ impl Vat {
     fn run_task(&self, state: &mut Links<'_>, peer: PeerId) {
         let (now, tenant) = (state.host.last_seen, state.host.tenant(peer));
         let task = tenant.tasks.pop_front().expect("it has one");
+        tenant.tasks.front().into_iter().for_each(prefetch_task);
         tenant.polls_due = tenant.polls_due.saturating_sub(1);
         crate::timing::set_method(None);
         self.as_job(state, peer, || contain_panic(|| self.env.poll(task)));
@@ -237,6 +244,14 @@ impl Vat {
             },
         )
     }
+}
+
+/// A task that has waited for a reply has left the cache. Its header ends with its metadata, and its future follows.
+#[inline]
+fn prefetch_task(task: &Runnable) {
+    const HEADER: usize = 32;
+    const USUAL_TASK: usize = 448;
+    prefetch::lines(std::ptr::from_ref(task.metadata()).cast::<u8>().wrapping_sub(HEADER), USUAL_TASK);
 }
 
 #[inline(never)]

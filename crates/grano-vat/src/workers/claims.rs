@@ -60,7 +60,10 @@ impl Rows {
 
 impl Claims {
     pub fn new(max_workers: usize) -> Claims {
-        Claims { first: Rows::new(if max_workers > 1 { FIRST_ROWS } else { LONE_ROWS }), later: OnceLock::new() }
+        Claims {
+            first: Rows::new(if max_workers > 1 { FIRST_ROWS } else { LONE_ROWS }),
+            later: OnceLock::new(),
+        }
     }
 
     /// Call it under every worker's lock, as another joins.

@@ -205,7 +205,7 @@ impl Stage {
             let end = self.net.nodes[GATEWAY].vat.now();
             self.net.nodes[HOST].spender()(STEP.mul_f64(self.stolen));
             if host.now() < end {
-                host.run_until(end);
+                host.run_until(end, 64);
             }
             self.net.nodes[HOST].spender()(end - host.now());
             if end >= self.next_tick {
