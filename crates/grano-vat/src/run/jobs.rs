@@ -249,7 +249,7 @@ impl Vat {
 /// A task that has waited for a reply has left the cache. Its header ends with its metadata, and its future follows.
 #[inline]
 fn prefetch_task(task: &Runnable) {
-    const HEADER: usize = 32;
+    const HEADER: usize = 40;
     const USUAL_TASK: usize = 448;
     prefetch::lines(std::ptr::from_ref(task.metadata()).cast::<u8>().wrapping_sub(HEADER), USUAL_TASK);
 }
