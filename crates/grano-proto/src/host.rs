@@ -218,6 +218,12 @@ pub trait Host: Gatekeeper + Sized {
     /// Whether the peer is about to stop or to move, and another node is to serve it then.
     fn has_successor(&self, peer: PeerId) -> bool;
 
+    /// Whether such a reference follows only if its host's neighbours come along.
+    fn needs_neighbour(object: &Self::Cap) -> bool;
+
+    /// Whether they are to stay.
+    fn moves_alone(&self, peer: PeerId) -> bool;
+
     /// Whether this object has been cut off for a move, or is being held for one and its recipient `may_overtake` its
     /// giver's messages at the next home.
     fn is_too_late_for(&self, object: &Self::Cap, may_overtake: bool) -> bool;

@@ -33,8 +33,6 @@ pub struct Asking {
     pub idle: Duration,
     /// How long she was awaited for her facets before she was shut. That is not given to them twice.
     pub spent_on_facets: Duration,
-    /// Her link was silent at the last tick.
-    pub was_away: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -37,6 +37,8 @@ pub struct LinkStatus {
     pub heartbeat: Duration,
     /// One of its nodes has a crowd. See [`Config::eager_links`](crate::Config::eager_links).
     pub is_patient: bool,
+    /// Grows with each message, redemption or question that is written to it.
+    pub asked: u64,
 }
 
 impl LinkStatus {
@@ -77,6 +79,7 @@ impl<H: Host> Link<H> {
             silence,
             until_overdue: self.patience(self.node.config.lease).saturating_sub(silence),
             is_patient: self.is_patient,
+            asked: self.next_number(),
             heartbeat: self.heartbeat(self.node.config.lease),
         }
     }

@@ -26,21 +26,32 @@ pub struct Follower<T> {
 }
 
 impl<H: Host> Link<H> {
-    pub(crate) fn note_following_export(&mut self, s: SessionSlot, export: ExportId) {
+    pub(crate) fn note_following_export(&mut self, s: SessionSlot, export: ExportId, needs_neighbour: bool) {
         self.sessions[s].following += u32::from(self.following.exports.insert((s, export)));
+        if needs_neighbour {
+            self.following.with_neighbours.insert((s, export));
+        }
     }
 
     #[inline]
     pub(crate) fn forget_following_export(&mut self, s: SessionSlot, export: ExportId) {
         if self.sessions[s].following > 0 && self.following.exports.remove(&(s, export)) {
             self.sessions[s].following -= 1;
+            self.following.with_neighbours.remove(&(s, export));
         }
     }
 
     /// Whether nothing that the session's other peer has accepted can be lost by not waiting for her.
     pub(crate) fn only_follows(&self, s: SessionSlot) -> bool {
         let session = &self.sessions[s];
-        session.exports > 0 && session.following == session.exports && self.host.has_successor(session.peer)
+        session.exports > 0 && session.following == session.exports && self.spares_followers(s)
+    }
+
+    /// Whether each export of the session that its holder takes to follow will do so.
+    pub(crate) fn spares_followers(&self, s: SessionSlot) -> bool {
+        let peer = self.sessions[s].peer;
+        let mut tied = self.following.with_neighbours.range((s, ExportId::ROOT)..=(s, ExportId(u64::MAX)));
+        self.host.has_successor(peer) && (tied.next().is_none() || !self.host.moves_alone(peer))
     }
 
     pub(crate) fn followers_of(&self, peer: PeerId) -> Vec<Follower<H::Cap>> {

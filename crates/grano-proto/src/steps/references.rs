@@ -191,9 +191,10 @@ impl<H: Host> Link<H> {
                 }
                 let is_gated = H::is_behind_shut_gate(&cap);
                 let name = H::lasting_name(&cap);
+                let needs_neighbour = name.is_some() && H::needs_neighbour(&cap);
                 let (export, _) = self.add_export(holder, path, cap);
                 if name.is_some() {
-                    self.note_following_export(holder, export);
+                    self.note_following_export(holder, export, needs_neighbour);
                 }
                 if is_gated {
                     self.shut_gated_lane(export, Lane { session: holder, object }, false);

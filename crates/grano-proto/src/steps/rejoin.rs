@@ -105,11 +105,9 @@ impl<H: Host> Link<H> {
     /// Says that an export is gone, if its peer has left the session to a later self.
     pub(crate) fn tell_if_left(&mut self, export: ExportId) {
         let Some((lane, target)) = self.exported_object(export) else { return };
-        let (session, object, why) = (&self.sessions[lane.session], lane.object, absent());
+        let session = &self.sessions[lane.session];
         if session.is_live() && H::has_left(&target, &session.shared) {
-            let gone =
-                |session| Frame::Gone { session, export, object, fault: (&why).into(), is_exact: false };
-            self.write_about(session.parties, Some(Urgency::Normal), gone);
+            self.say_gone(lane, export, &absent());
         }
     }
 

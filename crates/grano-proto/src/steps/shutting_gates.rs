@@ -8,7 +8,6 @@ use grano_wire::{ExportId, Frame, PublicKey, Time};
 
 use crate::host::Host;
 use crate::ids::{HoldId, Lane};
-use crate::link::log::Urgency;
 use crate::link::shutters::{AskingHolder, FacetLane, GatedLane};
 use crate::link::state::Link;
 use crate::steps::shutting::FOR_SENDERS_TO_FACETS;
@@ -132,9 +131,7 @@ impl<H: Host> Link<H> {
         }
         // A sender that was opened any sooner would accept a message for a dead reference.
         if let Some(why) = std::task::ready!(H::gate_failure(&target, now)) {
-            let gone =
-                |session| Frame::Gone { session, export, object, fault: (&why).into(), is_exact: false };
-            self.write_about(self.sessions[s].parties, Some(Urgency::Normal), gone);
+            self.say_gone(Lane { session: s, object }, export, &why);
             return Poll::Ready(());
         } else if !H::is_behind_shut_gate(&target) {
             return Poll::Ready(());

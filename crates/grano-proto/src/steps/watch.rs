@@ -160,6 +160,16 @@ impl<H: Host> Link<H> {
         self.add_chore(Chore::Gone(set, error));
     }
 
+    /// Tells a holder that an export has ended.
+    pub(crate) fn say_gone(&mut self, Lane { session: s, object }: Lane, export: ExportId, error: &Error) {
+        // A break has waited for the turns that were starting, and a revocation has not.
+        let is_exact = error.is_broken() && self.close_words(Some(s)) /*OLD*/&& std::env::var_os("OLD").is_none()/*END*/;
+        let follows_words = is_exact && self.words.last_batch > self.log.acknowledged;
+        let session = self.pair_of(self.sessions[s].parties);
+        let gone = Frame::Gone { session, export, object, fault: error.into(), is_exact };
+        self.write(&gone, follows_words, Some(Urgency::Normal));
+    }
+
     pub(crate) fn write_gone(
         &mut self,
         WatchedSet(_, set): WatchedSet,
@@ -170,16 +180,10 @@ impl<H: Host> Link<H> {
             slice.row()?;
             self.watched.remove(set, export, &mut self.accounts);
             let lane = self.exported_object(export).map(|(lane, _)| lane);
-            let Some(Lane { session: s, object }) = lane.filter(|it| self.sessions[it.session].is_live())
-            else {
+            let Some(lane) = lane.filter(|it| self.sessions[it.session].is_live()) else {
                 continue;
             };
-            // A break has waited for the turns that were starting, and a revocation has not.
-            let is_exact = error.is_broken() && self.close_words(Some(s));
-            let follows_words = is_exact && self.words.last_batch > self.log.acknowledged;
-            let session = self.pair_of(self.sessions[s].parties);
-            let gone = Frame::Gone { session, export, object, fault: error.into(), is_exact };
-            self.write(&gone, follows_words, Some(Urgency::Normal));
+            self.say_gone(lane, export, error);
         }
         Ok(())
     }

@@ -171,21 +171,21 @@ fn a_sender_stays_shut_while_its_host_is_paused_and_opens_when_the_move_is_calle
 }
 
 #[test]
-fn a_dead_holder_delays_a_move_by_four_seconds_and_has_nobody_refused_meanwhile() {
+fn a_dead_holder_delays_a_move_by_a_lease_and_has_nobody_refused_meanwhile() {
     stage(|s, object| {
         s.open(BOB, CAROL);
         s.wait(0.1);
         s.kill(1);
         let mut drain = s.begin_move();
         let send = |s: &mut Stage| assert!(s.try_send(object, 0).is_some());
-        assert_eq!(s.drain(&mut drain, 3.8, send), Progress::Working);
-        assert_eq!(s.drain(&mut drain, 0.7, |_| {}), Progress::Done);
+        assert_eq!(s.drain(&mut drain, 9.0, send), Progress::Working);
+        assert_eq!(s.drain(&mut drain, 2.0, |_| {}), Progress::Done);
     });
 }
 
 #[test]
-fn a_move_goes_on_without_a_silent_holder_and_a_stop_counts_her() {
-    for is_move in [true, false] {
+fn silence_makes_a_move_give_up_and_a_stop_say_so() {
+    for (is_move, outcome) in [(true, Progress::GaveUp), (false, Progress::Done)] {
         let config = Config { grace: secs(1.0), ..Config::default() };
         stage_in(Setup { configs: vec![config; 4], ..Setup::default() }, |s, object| {
             s.cut(0, 2, secs(8.0));
@@ -194,7 +194,7 @@ fn a_move_goes_on_without_a_silent_holder_and_a_stop_counts_her() {
             while drain.poll() == Progress::Working {
                 s.wait(0.01);
             }
-            assert_eq!((drain.poll(), unfinished(&mut drain)), (Progress::Done, usize::from(!is_move)));
+            assert_eq!((drain.poll(), unfinished(&mut drain)), (outcome, 1));
             s.remove_peer(CAROL);
         });
     }
@@ -208,9 +208,7 @@ fn a_stop_or_a_move_waits_for_a_send_on_a_slow_answer() {
             let (question, promise) = s.pipeline(object, Op::Later, &[]);
             let message = s.try_send(promise, padding).unwrap();
             let mut drain = if is_move { s.begin_move() } else { s.begin_stop() };
-            // A move gives one that has yet to come 4 s.
-            let wait = if padding == 0 { 20.0 } else { 3.5 };
-            assert_eq!(s.drain(&mut drain, wait, |_| {}), Progress::Working);
+            assert_eq!(s.drain(&mut drain, 20.0, |_| {}), Progress::Working);
             s.answer(question, None);
             assert_eq!(s.drain(&mut drain, 2.0, |_| {}), Progress::Done);
             assert!(s.delivered(message));

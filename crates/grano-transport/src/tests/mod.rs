@@ -3,6 +3,7 @@
 mod changes;
 mod copies;
 mod crowd;
+mod latecomers;
 mod lifetimes;
 pub mod nodes;
 mod path;

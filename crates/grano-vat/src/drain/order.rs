@@ -12,11 +12,12 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano_proto::PeerId;
-use grano_wire::ObjectId;
+use grano_wire::{Error, ObjectId};
 
 use super::intake::Intake;
 use crate::cap::Cap;
 use crate::mailbox::{Delivery, Mailbox, Source};
+use crate::owed::Scope;
 use crate::vat::Tables;
 use crate::workers::Mail;
 
@@ -85,6 +86,21 @@ impl Tables {
             it.as_ref().is_some_and(|it| !it.mailbox.aside.is_empty() || !it.mailbox.sidings.is_empty())
         });
         self.sleepers.extend(holding.map(|(id, _)| id));
+    }
+
+    /// At a stop's cut. Their senders would otherwise hear of the break before the mailbox had been swept.
+    pub(crate) fn count_unstarted_sends(&mut self, scope: &Scope) {
+        let why = Error::not_delivered("this node has shut down");
+        let leaving = (0..).map(PeerId).zip(&mut self.tenants).filter(|(id, _)| scope.extent.has(Some(*id)));
+        for mailbox in
+            leaving.filter_map(|(_, it)| Some(&mut it.as_mut()?.mailbox)).filter(|it| it.from_here > 0)
+        {
+            mailbox.for_each_mut(|message| {
+                if let Source::Local { responder, .. } = &mut message.source {
+                    responder.take_counted().into_iter().for_each(|it| it.lose(&why));
+                }
+            });
+        }
     }
 
     /// For a hold that is over. If another is under way, that only lets in more.

@@ -27,7 +27,7 @@ pub(super) struct Roll {
     is_behind: bool,
     /// Some were shut and had more to send, when the others were opened.
     has_stragglers: bool,
-    /// A sender from whom nothing has come for this long is not awaited. A stop with no successor has no limit.
+    /// How long it waits for anything but a direct sender's word. A stop with no successor has no limit.
     patience: Option<Duration>,
     /// When the first pass of its kind began, and the time of the last look.
     since: Duration,
@@ -148,7 +148,8 @@ impl Roll {
 
     fn is_awaited(&self, sender: &AwaitedSender) -> bool {
         self.patience.is_none_or(|limit| match sender.wait {
-            Wait::Word(age) | Wait::Recipients(age) => age < limit,
+            Wait::Direct => true,
+            Wait::Indirect(age) | Wait::Recipients(age) => age < limit,
             Wait::Redemption => self.now - self.since < limit,
         })
     }

@@ -1,5 +1,5 @@
 //! A drain's senders on other nodes. It cuts only when each has said that it accepts no more one-way messages, and that
-//! it has sent all that it had accepted. A move goes on without one from whom nothing has come for 4 s.
+//! it has sent all that it had accepted. Only for what comes through her facets or her hand-offs does a move wait just 4 s.
 //!
 //! They are first only asked to answer. So one that is dead is found out before anybody else is refused.
 //!
@@ -53,6 +53,7 @@ impl Drain {
         self.roll.ask_again();
         let is_over = self.roll.ask_some(state, self.extent.is_stop());
         let have_stopped = self.roll.has_none_from(self.least_awaited(state));
+        /*OLD*/self.newcomers = self.roll.senders.len();/*END*/
         if is_over {
             self.roll.senders.retain(|it| it.standing > Standing::Newcomer);
         }
@@ -62,7 +63,7 @@ impl Drain {
     pub(super) fn least_awaited(&self, state: &mut Whole<'_>) -> Standing {
         let (now, scope) = (state.host.awake, self.scope(state));
         match scope.step {
-            Step::Hold if now - scope.since < PATIENCE => Standing::Newcomer,
+            Step::Hold if !scope.has_held_long(now) => Standing::Newcomer,
             Step::Hold if !scope.is_closed => Standing::Promised,
             _ => Standing::Holder,
         }

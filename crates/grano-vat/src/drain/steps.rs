@@ -19,8 +19,10 @@ use crate::wait::notify_all;
 use crate::workers::Whole;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
-/// How long a move waits for a silent sender, and for messages that may not be for its tenants at all.
+/// How long a move waits for hand-offs, and for messages that may not be for its tenants at all.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
+/// See [`Scope::is_hurried`].
+const MOMENT: Duration = Duration::from_millis(200);
 const SLICES_PER_POLL: usize = 4;
 const LOG_EVERY: Duration = Duration::from_millis(500);
 const LONGEST_COMMIT: Duration = Duration::from_secs(8);
@@ -50,6 +52,7 @@ pub struct Drain {
     pub(super) roll: Roll,
     pub(super) holders: BTreeSet<AwaitedHolder>,
     blame: Blame,
+    /*OLD*/pub(super) newcomers: usize,/*END*/
     /// When it last waited for one of those to answer.
     senders_missed: Duration,
     /// Present once it has first caught up.
@@ -130,6 +133,7 @@ impl Drain {
             grace: vat.config.grace,
             has_successor,
             held_from: u64::MAX,
+            is_hurried: false,
             is_closed: false,
             laggards: BTreeSet::new(),
             feeders: Default::default(),
@@ -157,6 +161,7 @@ impl Drain {
             all_listed: None,
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
+/*OLD*/newcomers: 0,/*END*/
             senders_missed: now,
             holders: BTreeSet::new(),
             probes: (id, id, now),
@@ -223,7 +228,7 @@ impl Drain {
             };
         }
         if self.outcome.is_none() && now >= self.next_log && tracing::enabled!(tracing::Level::DEBUG) {
-            self.next_log = now + LOG_EVERY;
+            self.next_log = now + LOG_EVERY/*OLD*/ / 5/*END*/;
             self.log_wait(&mut state);
         }
         drop(state);
@@ -236,6 +241,11 @@ impl Drain {
     /// Goes on to the second step at once, to stage what happens in it.
     pub fn skip_to_hold(&mut self) {
         self.enter(&mut self.vat.clone().lock_all(), Step::Hold);
+    }
+
+    /// Whether the rest of the ledger stays here.
+    pub fn is_of_one_tenant(&self) -> bool {
+        self.extent.is_one_tenant()
     }
 
     /// Whether it is too late to call it off.
@@ -298,6 +308,10 @@ impl Drain {
             behind = self.owed(state, if step == Step::Hold { u32::MAX } else { self.round }).len(),
             senders = self.roll.senders.len(),
             first = ?self.roll.senders.front().map(|it| (it.wait, it.unsent)),
+            /*OLD*/tasks = self.is_busy(state, Duration::ZERO, &BTreeSet::new()),
+            newcomers = self.newcomers,
+            hurried = state.host.drains.iter().any(|it| it.is_hurried),
+            reach = ?state.peers_of(&self.extent).into_iter().filter_map(|it| state.host.live_peer(it)).fold([0; 4], |mut n, p| { for (i, r) in [crate::owed::Reach::PromisedSend, crate::owed::Reach::SendElsewhere, crate::owed::Reach::Promise].into_iter().enumerate() { n[i] += p.owed.tokens.count(|it| it.reach == r); } n[3] += p.owed.tokens.count(|_| true); n }),/*END*/
             unaimed,
             gated = self.sends.sessions().count(),
             feeds = self.awaits_feeds(state),
@@ -322,7 +336,7 @@ impl Drain {
             self.open_senders(state);
         }
         (self.scope(state).since, self.all_listed) = (now, None);
-        self.scope(state).is_closed = false;
+        (self.scope(state).is_hurried, self.scope(state).is_closed) = (false, false);
         self.round = self.vat.rounds.begin();
         tracing::debug!(drain = self.id, ?step, after = ?now - self.first_began, "a stop or a move goes on");
         match step {
@@ -437,7 +451,11 @@ impl Drain {
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         self.next_hold = now + LONGEST_HOLD;
-        let has_waited = held >= PATIENCE && self.roll.has_none_from(Standing::Promised);
+        if (MOMENT..PATIENCE).contains(&held) && !self.scope(state).is_hurried /*OLD*/&& std::env::var_os("NOHURRY").is_none()/*END*/ {
+            let is_idle = || !self.is_busy(state, PATIENCE, &BTreeSet::new());
+            self.scope(state).is_hurried = self.pauses_followers(state) && is_idle();
+        }
+        let has_waited = self.scope(state).has_held_long(now) && self.roll.has_none_from(Standing::Promised);
         self.scope(state).is_closed |=
             !self.extent.is_stop() && (has_waited || held >= LONGEST_HOLD - PATIENCE);
         let are_queued = state.park_neighbours(&self.extent, &mut self.parked);
@@ -452,7 +470,9 @@ impl Drain {
         let is_working = !behind.is_empty()
             || !following.is_empty()
             || !are_queued
-            || held < LONGEST_HOLD && self.is_busy(state, held, &abandoned);
+            || held < LONGEST_HOLD
+                && (self.is_busy(state, held, &abandoned)
+                    || state.wake_unfinished(self.id, &abandoned) /*OLD*/&& std::env::var_os("OLD").is_none()/*END*/);
         // Each list costs a round trip, so it is made when the work has ended.
         if is_working {
             self.all_listed = None;
@@ -477,6 +497,11 @@ impl Drain {
         is_up && if self.abandoned.is_some() { self.cut(state) } else { self.enter(state, Step::CatchUp) }
     }
 
+    fn pauses_followers(&self, state: &Whole<'_>) -> bool {
+        let mut tenants = state.peers_of(&self.extent).into_iter().filter_map(|it| state.host.live_peer(it));
+        self.has_successor && tenants.any(|it| it.has_followers.load(SeqCst))
+    }
+
     pub(super) fn has_errands(&self) -> bool {
         self.extent.tenure().map_or_else(|| self.vat.has_errands(), |tenure| tenure.has_errands())
     }
@@ -486,6 +511,11 @@ impl Drain {
         if !self.vat.has_stopped_work() {
             let (scope, behind) = (self.scope(state).clone(), self.owed(state, u32::MAX));
             state.strand_unfinished(&scope, &behind);
+            if self.extent.is_stop() /*OLD*/&& std::env::var_os("OLD").is_none()
+            /*END*/
+            {
+                state.tables_mut().for_each(|it| it.count_unstarted_sends(&scope));
+            }
         }
         state.unpark_callers(&mut self.parked);
         match self.extent.tenure() {

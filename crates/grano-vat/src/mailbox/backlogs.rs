@@ -165,6 +165,10 @@ impl Backlogs {
         self.objects.values().flat_map(|backlog| &backlog.messages)
     }
 
+    pub fn messages_mut(&mut self) -> impl Iterator<Item = &mut Delivery> {
+        self.objects.values_mut().flat_map(|backlog| &mut backlog.messages)
+    }
+
     /// For a message that has not waited here before.
     pub fn push_back(&mut self, mut delivery: Delivery) {
         let arrived = delivery.arrived;

@@ -63,6 +63,10 @@ impl Sidings {
         self.lanes.values().flat_map(|it| &it.messages)
     }
 
+    pub fn messages_mut(&mut self) -> impl Iterator<Item = &mut Delivery> {
+        self.lanes.values_mut().flat_map(|it| &mut it.messages)
+    }
+
     pub fn messages_of(&self, lane: Lane) -> impl Iterator<Item = &Delivery> {
         self.lanes.get(&lane).into_iter().flat_map(|it| &it.messages)
     }

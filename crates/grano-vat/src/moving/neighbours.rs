@@ -85,13 +85,14 @@ impl Whole<'_> {
             references.retain(|reference| {
                 let Some(reference) = reference.upgrade() else { return false };
                 let holder = reference.holder.as_ref().expect("it is a neighbour's").id;
-                let is_leaving = extent.has(Some(holder));
-                lanes.entry((is_leaving, holder, reference.object.id())).or_default().push(reference);
-                is_leaving
+                let is_left_out =
+                    extent.has(Some(holder)) || extent.is_one_tenant() && reference.bare().needs_neighbour();
+                lanes.entry((is_left_out, holder, reference.object.id())).or_default().push(reference);
+                is_left_out
             });
         }
-        let staying = lanes.into_iter().filter(|((is_leaving, ..), _)| !is_leaving);
-        parked.extend(staying.filter_map(|(_, references)| Parked::new(references)));
+        let following = lanes.into_iter().filter(|((is_left_out, ..), _)| !is_left_out);
+        parked.extend(following.filter_map(|(_, references)| Parked::new(references)));
         std::sync::atomic::fence(SeqCst);
         parked.is_empty() || vat.neighbours.posting.load(SeqCst) == 0
     }

@@ -4,6 +4,7 @@
 //! there first. So a hold finishes all that had come before it, and honours no certificate whose giver has messages
 //! left. An object that has any such message at the cut is *stranded*, and its references break.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
 
 use grano_proto::PeerId;
@@ -47,6 +48,11 @@ impl Tables {
         self.takers_of(peer).map(|it| it.has_successor).min() == Some(true)
     }
 
+    /// Whether it is moving without the other tenants of its ledger.
+    pub(crate) fn moves_alone(&self, peer: PeerId) -> bool {
+        self.takers_of(peer).any(|it| it.extent.is_one_tenant()) /*OLD*/&& std::env::var_os("OLD").is_none() /*END*/
+    }
+
     fn holds(&self, peer: PeerId) -> bool {
         self.takers_of(peer).any(|it| matches!(it.step, Step::Hold | Step::Cut))
     }
@@ -84,6 +90,27 @@ impl Tables {
 }
 
 impl Whole<'_> {
+    /// Has the messages that this drain must finish looked at again, if any has been set aside. Returns whether one was.
+    ///
+    /// They may be waiting for their sender's earlier calls to be answered, or for her replies to leave.
+    pub(crate) fn wake_unfinished(&mut self, drain: u32, abandoned: &BTreeSet<Option<PeerId>>) -> bool {
+        let Some(scope) = self.host.drains.iter().find(|it| it.id == drain).cloned() else { return false };
+        let has_some = |mailbox: &Mailbox| {
+            mailbox.aside.iter().chain(mailbox.sidings.messages()).any(|it| scope.must_finish(mailbox, it))
+        };
+        let mut has_woken = false;
+        for tables in self.tables_mut() {
+            let tenants = (0..).map(PeerId).zip(&tables.tenants).filter(|(id, it)| {
+                it.as_ref().is_some_and(|it| has_some(&it.mailbox)) && !abandoned.contains(&Some(*id))
+            });
+            for peer in Vec::from_iter(tenants.map(|(id, _)| id)) {
+                tables.wake_tenant(peer);
+                has_woken = true;
+            }
+        }
+        has_woken
+    }
+
     /// At a cut. Those that are `behind` have one-way messages that have started and will not end.
     pub(crate) fn strand_unfinished(&self, scope: &Scope, behind: &[Behind]) {
         behind.iter().flat_map(|it| &it.peer).for_each(|peer| peer.is_stranded.store(true, SeqCst));

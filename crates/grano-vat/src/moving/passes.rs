@@ -9,6 +9,7 @@ use grano_wire::{Limit, ObjectId, PublicKey, Result};
 use super::Parked;
 use crate::cap::object::{FACET, FORWARDS};
 use crate::cap::{Cap, Kind};
+use crate::gate::tenure::Tenure;
 use crate::gate::{Gate, GateSpec, Gates};
 use crate::membrane::restore::{Past, Place};
 use crate::peer::Peer;
@@ -53,6 +54,12 @@ impl Gates {
         self.iter().all(fits) || self.innermost().into_iter().all(fits)
     }
 
+    /// Whether a pass would name a gate that ends with such a tenure.
+    fn name_gate_of(&self, is_meant: &impl Fn(&Arc<Tenure>) -> bool) -> bool {
+        self.tenures().any(is_meant)
+            && self.innermost().into_iter().any(|gate| gate.spec().tenure.as_ref().is_some_and(is_meant))
+    }
+
     /// The set without the roles and expiries that are no grant's ancestors, and those.
     pub fn without_limits(&self) -> Result<(Gates, Vec<Limit>)> {
         let (limits, mut others): (Vec<_>, Vec<_>) =
@@ -81,6 +88,13 @@ impl Past {
             && record.gates.fit_a_pass()
             && record.past.fits_a_pass()
     }
+
+    fn names_gate_of(&self, is_meant: &impl Fn(&Arc<Tenure>) -> bool) -> bool {
+        let Past::Recorded(record) = self else { return false };
+        matches!(&record.place, Place::Here { through, .. } if through.name_gate_of(is_meant))
+            || record.gates.name_gate_of(is_meant)
+            || record.past.names_gate_of(is_meant)
+    }
 }
 
 impl Cap {
@@ -103,8 +117,34 @@ impl Cap {
     pub(crate) fn lasting_name(&self) -> Option<ObjectId> {
         self.follows_as().filter(|_| {
             let forwards = self.object().is_some_and(|it| it.has(FORWARDS));
-            !forwards && self.gates().needs_lease() && self.gates().fit_a_pass() && self.past().fits_a_pass()
+            !forwards
+                && self.gates().needs_lease()
+                && self.gates().fit_a_pass()
+                && self.past().fits_a_pass()
+                && !self.needs_other_ledger()
         })
+    }
+
+    /// Whether this local reference came through another tenant's share. It follows only if that tenant comes along,
+    /// since the next home would otherwise have to hold his gates, and no pass can name a held gate.
+    #[inline]
+    pub(crate) fn needs_neighbour(&self) -> bool {
+        let host = self.hosted().map(|(_, host)| host.id);
+        self.names_gate_of(|tenure| tenure.tenant() != host)
+    }
+
+    #[inline]
+    fn needs_other_ledger(&self) -> bool {
+        let host = self.hosted().map(|(_, host)| host.id);
+        let own = self.gates().tenures().find(|it| it.tenant() == host).map(Tenure::whole);
+        self.names_gate_of(|tenure| own.is_none_or(|own| !Arc::ptr_eq(own, tenure.whole())))
+    }
+
+    #[inline]
+    fn names_gate_of(&self, is_meant: impl Fn(&Arc<Tenure>) -> bool) -> bool {
+        // Its past has no gate that it lacks now.
+        self.gates().tenures().any(&is_meant)
+            && (self.gates().name_gate_of(&is_meant) || self.past().names_gate_of(&is_meant))
     }
 
     /// What a pass must say of this local reference, unless it cannot follow. `name` gives a set of gates a form that lasts.
@@ -150,7 +190,10 @@ impl Peer {
         parked: Vec<Parked>,
         mut seal: impl FnMut(PublicKey, &Cap) -> Option<Vec<u8>>,
     ) -> Holders {
-        let mut left = Vec::new();
+        let (mut left, is_alone) =
+            (Vec::new(), self.has_followers.load(SeqCst) && self.vat.lock().host.moves_alone(self.id));
+        let mut seal =
+            |holder, cap: &Cap| if is_alone && cap.needs_neighbour() { None } else { seal(holder, cap) };
         if self.has_followers.load(SeqCst) {
             let mut next = self.vat.lock().followers_of(self.id);
             while let Some(followers) = { next(&mut self.vat.lock()) } {

@@ -105,6 +105,9 @@ pub(crate) struct Scope {
     pub has_successor: bool,
     /// The number of the last message that was queued before its hold.
     pub held_from: u64,
+    /// Its hold has finished what was running, and keeps references that follow waiting only for newcomers and messages
+    /// on promises. Under load there are always more, so it acts as if its first second were over.
+    pub is_hurried: bool,
     /// A move's hold starts no more one-way messages from other nodes. Its direct senders have finished before it, so
     /// those were on a promise or behind a facet, and there may be no end to them.
     pub is_closed: bool,

@@ -1,4 +1,4 @@
-//! A sender that will not say that it has stopped delays a move by 4 s and a stop by a lease, and no more.
+//! A sender that will not say that it has stopped delays a move or a stop by a lease, and no more.
 
 use grano_vat::wire::Frame;
 use grano_vat::{Error, ErrorKind, Progress, TICK, Tenure};
@@ -9,7 +9,7 @@ use crate::{default_node, meet};
 const WAIT: std::time::Duration = std::time::Duration::from_secs(4);
 
 #[test]
-fn a_sender_that_withholds_or_falsifies_its_count_is_left_by_a_move_and_has_its_session_broken_by_a_stop() {
+fn a_sender_that_withholds_or_falsifies_its_count_has_its_session_broken_after_a_lease() {
     // Whether it answers at all, and then what it says when it is shut.
     let cases = [(false, None), (true, None), (true, Some(None)), (true, Some(Some(1000)))];
     for ((answers, count), is_move) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {
@@ -42,9 +42,8 @@ fn a_sender_that_withholds_or_falsifies_its_count_is_left_by_a_move_and_has_its_
             node.wait(TICK);
         }
         mallory.listen(&node);
-        let (breaks, least) = if is_move { (&[][..], WAIT) } else { (&[FIRST][..], lease) };
-        assert_eq!((drain.poll(), &mallory.heard.breaks[..]), (Progress::Done, breaks), "{count:?}");
-        assert!((least - TICK..least + 15 * TICK).contains(&(node.vat.now() - began)), "{count:?} {is_move}");
+        assert_eq!((drain.poll(), &mallory.heard.breaks[..]), (Progress::Done, &[FIRST][..]), "{count:?}");
+        assert!((lease..lease + 15 * TICK).contains(&(node.vat.now() - began)), "{count:?} {is_move}");
     }
 }
 

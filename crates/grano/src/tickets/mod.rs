@@ -3,11 +3,12 @@
 pub(crate) mod address;
 pub(crate) mod follow;
 mod open;
-mod rebind;
+pub(crate) mod rebind;
 #[cfg(feature = "internals")]
 pub(crate) mod redact;
 pub(crate) mod requests;
 mod routes;
+mod succession;
 mod ticket;
 mod turnstile;
 pub(crate) mod vacancy;

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{BoxFuture, Shared};
 use grano_vat::{Cap, Error, ErrorKind, MovedLane, Payload, PublicKey, Result, Time};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -32,17 +33,22 @@ struct Rebinding {
     holder: Peer,
     host: Ticket,
     routes: Arc<Routes>,
+    /// Present if its whole ledger is changing hands.
+    succession: Option<Shared<BoxFuture<'static, ()>>>,
     /// What takes passes at the node that serves the host.
     binder: Mutex<Option<Cap>>,
 }
 
+/// What Moved says: the host's address, and the node that is handing its ledger over, unless it moves alone.
+pub(crate) type Forwarding = (Address, Option<PublicKey>);
+
 /// See [`grano_vat::Follow`].
 pub(super) fn follow(holder: Arc<grano_vat::Peer>, host: PublicKey, address: &[u8], lanes: Vec<MovedLane>) {
-    let Ok(address) = postcard::from_bytes::<Address>(address) else { return };
+    let Ok((address, leaving)) = postcard::from_bytes::<Forwarding>(address) else { return };
     let (routes, host) = (Routes::of(holder.vat()), Ticket::at(address, host, Secret([0; 32])));
-    let rebinding =
-        Rebinding { holder: Peer::from_raw(holder.clone()), host, routes, binder: Mutex::default() };
-    let rebinding = Arc::new(rebinding);
+    let peer = Peer::from_raw(holder.clone());
+    let succession = leaving/*OLD*/.filter(|_| std::env::var_os("NOSCOUT").is_none())/*END*/.map(|leaving| routes.succession(&peer, &host, leaving));
+    let rebinding = Arc::new(Rebinding { holder: peer, host, routes, succession, binder: Mutex::default() });
     for lane in lanes {
         holder.spawn(rebinding.clone().rebind(lane)).detach();
     }
@@ -51,13 +57,21 @@ pub(super) fn follow(holder: Arc<grano_vat::Peer>, host: PublicKey, address: &[u
 impl Rebinding {
     async fn rebind(self: Arc<Self>, lane: MovedLane) {
         let end = self.holder.raw().vat().now() + PATIENCE;
+        if let Some(succession) = self.succession.clone() {
+            succession.await;
+        }
+        /*OLD*/let t0 = self.holder.raw().vat().now();/*END*/
         let _turn = tokio::select! {
             biased;
             () = lane.wanted() => None,
             turn = self.routes.background.0.acquire() => turn.ok(),
         };
         if !lane.is_forgotten() {
+            /*OLD*/let t1 = self.holder.raw().vat().now();
+            let binder = self.binder.lock().get_or_insert_with(|| self.holder.ask_host(&self.host, BINDER)).clone();
+            let _ = binder.settled().await; let t2 = self.holder.raw().vat().now();/*END*/
             let targets = self.show(&lane, end).await;
+            /*OLD*/if _turn.is_none() { tracing::debug!("rebound {} {} {} {}", (PATIENCE - (end - t0)).as_millis(), (t1-t0).as_millis(), (t2-t1).as_millis(), (self.holder.raw().vat().now()-t2).as_millis()); }/*END*/
             let broken = |error| vec![Cap::broken(as_break(error)); lane.passes.len()];
             let targets = targets.unwrap_or_else(broken);
             lane.resolve(targets);

@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::Ticket;
 use super::address::Address;
+use super::succession::Successions;
 use super::turnstile::Turnstiles;
 use super::vacancy::Vacancies;
 
@@ -37,6 +38,7 @@ pub(crate) struct Routes {
     identities: Mutex<HashMap<String, (Time, Shared<Identity>)>>,
     pub(super) turnstiles: Turnstiles,
     pub(super) vacancies: Vacancies,
+    pub(super) successions: Successions,
     silences: Mutex<HashMap<LinkId, WeakShared<BoxFuture<'static, ()>>>>,
 }
 
@@ -45,7 +47,7 @@ pub(crate) fn install_routes(system: &grano_vat::Peer) {
     system.vat().follow_moves_with(super::rebind::follow);
 }
 
-fn remember<K: Hash + Eq, V>(map: &mut HashMap<K, V>, key: K, value: Option<V>) {
+pub(super) fn remember<K: Hash + Eq, V>(map: &mut HashMap<K, V>, key: K, value: Option<V>) {
     if map.len() >= MAX_ROUTES {
         map.clear();
     }

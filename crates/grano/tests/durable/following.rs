@@ -11,12 +11,14 @@ use tokio::time::{Instant, sleep};
 use crate::objects::eventually;
 
 mod beside;
+mod held_up;
 mod limits;
 mod listeners;
 mod order;
 mod passes;
 #[cfg(feature = "sabotage")]
 mod sabotage;
+mod shares;
 mod stops;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -41,6 +43,10 @@ impl Diary {
 
     pub fn weigh(&mut self, _ballast: String, number: u32) {
         self.write("weighed".into(), number);
+    }
+
+    pub fn scan(&self, bytes: usize) -> grano::Bytes {
+        vec![0; bytes].into()
     }
 
     pub fn greet(&mut self, _reviewer: Ref<Reviewer>) {
@@ -71,6 +77,10 @@ struct Case {
 impl Case {
     pub async fn diary(&self, key: String) -> Result<Ref<Diary>> {
         Peer::current().unwrap().load(&key).await
+    }
+
+    pub async fn fetch(&self, ticket: String) -> Result<Ref<Diary>> {
+        Peer::current().unwrap().open(&ticket.parse()?).await
     }
 
     pub fn put_back(&mut self, diary: Ref<Diary>) {

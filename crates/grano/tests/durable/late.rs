@@ -1,5 +1,5 @@
-//! A move waits 4 s for a message that may not be for its tenant, or whose sender is silent. One that comes later is
-//! counted at its sender.
+//! A move waits 4 s for a message that may not be for its tenant. One that comes later is counted at its sender. A
+//! direct sender is awaited for as long as her session lasts.
 
 use std::time::Duration;
 
@@ -98,11 +98,13 @@ async fn a_message_that_is_held_up_starts_if_it_comes_in_time_and_is_counted_if_
             let (took, case) =
                 (tokio::join!(moving, healing).0?, format!("{delay:?} of {millis} ms, {is_neighbour}"));
             let lost = Ref::flush(&reference).await.err().map_or(0, |it| it.lost().total());
-            let expected = if millis < 4_000 && is_awaited { (1, 0) } else { (0, 1) };
+            let is_direct = delay == Delay::Outage;
+            let expected = if millis < 4_000 && is_awaited || is_direct { (1, 0) } else { (0, 1) };
             assert_eq!((jobs.done() - before, lost), expected, "{case}");
             // A known facet's sender is also shut, and gets a second to answer.
+            let longest = if delay == Delay::KnownFacet { 6 * SECOND } else { 5 * SECOND };
             assert!(
-                took < if delay == Delay::KnownFacet { 6 * SECOND } else { 5 * SECOND },
+                took < if is_direct { Duration::from_millis(millis) + 2 * SECOND } else { longest },
                 "{case}: {took:?}"
             );
         }

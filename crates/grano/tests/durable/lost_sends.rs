@@ -164,12 +164,14 @@ async fn a_ticket_opens_throughout_a_move_that_waits_for_its_openers_forwards() 
 
 #[tokio::test(start_paused = true)]
 async fn the_first_count_after_a_stop_is_exact_for_a_reference_from_a_ticket() -> Result<()> {
-    for asks_by_sending in [false, true] {
+    for (asks_by_sending, is_neighbour) in [false, true].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let (network, folder, doc) =
             (grano::testing::Network::new(), tempfile::tempdir().unwrap(), Doc::default());
         let builder = Node::builder().data_dir(folder.path().join("data")).grace(1000 * MILLISECOND);
         let node = network.node(builder).await?;
-        let (carol, alice) = (node.peer("carol").await?, network.peer().await);
+        let carol = node.peer("carol").await?;
+        let alice = if is_neighbour { node.transient_peer() } else { network.peer().await };
         let own = carol.host(doc.clone());
         let hers = alice.open::<Doc>(carol.mint_for(&own, "doc").outright().await?.ticket()).await?;
         (0..6).try_for_each(|_| hers.oneway().append(100_000u32, None::<Bytes>))?;
@@ -179,9 +181,39 @@ async fn the_first_count_after_a_stop_is_exact_for_a_reference_from_a_ticket() -
             if asks_by_sending { hers.oneway().append(0u32, None::<Bytes>).unwrap_err() } else { why }
         };
         let (_, first) = tokio::join!(node.shutdown(), first);
-        assert_eq!((doc.started(), first.lost()), (1, Lost { not_started: 5, unconfirmed: 0 }));
+        assert_eq!(
+            (doc.started(), first.lost()),
+            (1, Lost { not_started: 5, unconfirmed: 0 }),
+            "{is_neighbour}"
+        );
         sleep(30_000 * MILLISECOND).await;
         assert_eq!(hers.broken().await.lost(), first.lost());
     }
+    Ok(())
+}
+
+/// Carol's session with Bob outlasts her move, since she has yet to hear that her message to him has started.
+#[tokio::test(start_paused = true)]
+async fn the_first_count_after_a_move_is_exact_for_a_message_that_is_still_on_its_way() -> Result<()> {
+    let (it, doc) = (Estate::new(2).await?, Doc::default());
+    let (carol, bob) = (it.nodes[0].peer("carol").await?, it.network.peer().await);
+    let (held, bobs) = (offer(&carol, &doc, &bob).await?, offer(&bob, &Doc::default(), &carol).await?);
+    bobs.oneway().append(0u32, None::<Bytes>)?;
+    Ref::flush(&bobs).await?;
+    let (promise, resolver) = grano::Promise::<Doc>::pending();
+    promise.oneway().append(0u32, None::<Bytes>)?;
+    let _keeps_hold = offer(&carol, &Doc::default(), &bob).await?.append(3_000u32, None::<Bytes>);
+    sleep(200 * MILLISECOND).await;
+    let (moved, (), first) = tokio::join!(
+        it.send(&carol, 1),
+        async {
+            sleep(1_500 * MILLISECOND).await;
+            it.network.mute(&bob, &carol);
+            resolver.resolve(Ok(held.clone()));
+        },
+        async { tokio::time::timeout(5_000 * MILLISECOND, held.broken()).await.expect("he is told") }
+    );
+    moved?;
+    assert_eq!((doc.started(), first.lost()), (0, ONE_NOT_STARTED));
     Ok(())
 }

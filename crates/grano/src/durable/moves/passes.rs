@@ -25,6 +25,7 @@ use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::objects::serving;
 use crate::durable::records::{self, ObjectName};
+use crate::tickets::rebind::Forwarding;
 use crate::tickets::requests::BIND;
 use crate::wait::until;
 
@@ -100,11 +101,12 @@ fn refused() -> Error {
 /// Once `drain` is done: gives the holders of these tenants' objects their passes. Those who get none have a break.
 pub(in crate::durable) async fn send_off(term: &LeaderTerm, tenants: &[Peer], drain: &mut Drain) {
     let (Some(all), mut parked) = (drain.let_follow(), HashMap::<_, Vec<_>>::new()) else { return };
+    let is_alone = drain.is_of_one_tenant();
     all.into_iter().for_each(|it| parked.entry(it.host()).or_default().push(it));
     let tenants =
         tenants.iter().filter_map(Tenant::find).map(|it| (it, parked.remove(&it.key).unwrap_or_default()));
     join_all(Vec::from_iter(tenants).into_iter().map(async |(tenant, parked)| {
-        if let Err(error) = tenant.send_off(term, parked).await {
+        if let Err(error) = tenant.send_off(term, parked, is_alone).await {
             tracing::warn!(peer = tenant.name, %error, "references to the peer's objects will not follow it");
         }
     }))
@@ -113,11 +115,12 @@ pub(in crate::durable) async fn send_off(term: &LeaderTerm, tenants: &[Peer], dr
 
 /// The old home.
 impl Tenant {
-    async fn send_off(&self, term: &LeaderTerm, parked: Vec<Parked>) -> Result<()> {
+    async fn send_off(&self, term: &LeaderTerm, parked: Vec<Parked>, is_alone: bool) -> Result<()> {
         let (term, late) = (self.term_in(term)?, || Error::failed("the ledger did not answer in time"));
         let mut holders = timeout(FOR_RECORD, self.record_cut(&term, parked)).await.map_err(|_| late())??;
         if !holders.is_empty() {
-            let address = records::to_bytes(&self.services().address(&term)?);
+            let forwarding: Forwarding = (self.services().address(&term)?, (!is_alone).then_some(self.services().key));
+            let address = records::to_bytes(&forwarding);
             let telling = until(|| {
                 holders.tell(&address);
                 holders.is_empty()

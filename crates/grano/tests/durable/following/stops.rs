@@ -72,6 +72,29 @@ async fn a_cluster_whose_nodes_all_get_a_signal_loses_nothing() -> Result<()> {
     Ok(())
 }
 
+/// It finds that no majority would be left. If the other keeper stopped second, nobody could save any more.
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_stops_in_turn_loses_nothing_if_the_second_is_the_keeper_that_serves() -> Result<()> {
+    let mut it = Ring::start().await?;
+    let ticket = it.grant::<Diary>("diary").await?.into_ticket();
+    let diary = it.alice.open::<Diary>(&ticket).await?;
+    let accepted = sending(&diary, async {
+        sleep(SECOND).await;
+        let (first, ()) = tokio::join!(it.node(0).shutdown(), sleep(3 * SECOND));
+        let server = it.server().expect("a keeper has taken over");
+        let (second, third) = tokio::join!(it.node(server).shutdown(), async {
+            sleep(3 * SECOND).await;
+            it.node(3 - server).shutdown().await
+        });
+        assert!([first, second, third].concat().is_empty());
+        sleep(30 * SECOND).await;
+    })
+    .await;
+    assert_eq!(Ref::broken(&diary).await.lost().total(), 0);
+    assert_eq!(it.lines_after_restart(&ticket).await?, accepted);
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 async fn what_a_stop_of_the_whole_cluster_loses_is_the_last_and_is_counted() -> Result<()> {
     for delays in [[0, 0, 0], [0, 20, 40], [0, 400, 400], [400, 0, 0], [0, 3000, 6000], [6000, 3000, 0]] {
