@@ -293,7 +293,12 @@ impl Mallory {
             7 => Frame::Release { export, count: rng.u32(..3) },
             8 => Frame::Credit { session, amount: rng.u32(..) },
             9 => Frame::Backlog { session, object, change: rng.i64(..) >> rng.u32(..64) },
-            10 => Frame::Behind { session, object: rng.bool().then_some(object), is_fed: true },
+            10 => Frame::Behind {
+                session,
+                object: rng.bool().then_some(object),
+                is_fed: true,
+                spares_followers: false,
+            },
             11 => Frame::Chunk { upload: rng.u8(..4), first: rng.bool(), bytes },
             12 => Frame::Watch { export },
             13 => Frame::Gone { session, export, object, fault: LIE, is_exact: true },

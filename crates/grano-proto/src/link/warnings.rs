@@ -21,6 +21,8 @@ pub struct Warning {
     /// The host says that new messages keep it at work.
     pub is_fed: bool,
     pub until: Time,
+    /// Every time since it began, it has left references that follow open.
+    spares_followers: bool,
     /// Messages that have gone in spite of it, since they had been accepted on a promise.
     leaks: u32,
 }
@@ -48,13 +50,20 @@ pub struct Warnings {
 
 impl Warnings {
     #[inline]
-    pub fn refuses(&self, lane: Lane) -> bool {
-        !self.sessions.is_empty() && self.sessions.contains_key(&lane.session)
+    pub fn refuses(&self, lane: Lane, follows: impl Fn() -> bool) -> bool {
+        !self.sessions.is_empty()
+            && self.sessions.get(&lane.session).is_some_and(|it| !(it.spares_followers && follows()))
             || !self.gated.is_empty() && self.gated.get(&lane).is_some_and(|it| it.is_refused)
     }
 
-    pub fn warn(&mut self, session: SessionSlot, now: Time) -> &mut Warning {
-        let warning = self.sessions.entry(session).or_insert(Warning { is_fed: false, until: now, leaks: 0 });
+    pub fn warn(&mut self, session: SessionSlot, now: Time, spares_followers: bool) -> &mut Warning {
+        let warning = self.sessions.entry(session).or_insert(Warning {
+            is_fed: false,
+            until: now,
+            spares_followers,
+            leaks: 0,
+        });
+        warning.spares_followers &= spares_followers;
         warning.until = now + STANDS;
         warning
     }

@@ -36,7 +36,7 @@ impl<H: Host> Link<H> {
         let (now, warnings) = (self.host.now(), &mut self.warnings);
         warnings.warn_gated(s, now);
         if is_leaving || self.sessions[s].waiting > 0 {
-            warnings.warn(s, now);
+            warnings.warn(s, now, false);
         }
         true
     }
@@ -46,7 +46,7 @@ impl<H: Host> Link<H> {
     pub(crate) fn tell_if_gated(&mut self, lane: Lane, target: &H::Cap) {
         let session = &self.sessions[lane.session];
         if session.asked_after > 0 && H::is_behind_gate_of(target, &session.shared) {
-            self.say_behind(lane.session, Some(lane.object), false);
+            self.say_behind(lane.session, Some(lane.object), false, false);
         }
     }
 
@@ -54,32 +54,39 @@ impl<H: Host> Link<H> {
         self.sessions.live(session).map(|s| self.sessions[s].peer)
     }
 
-    pub(crate) fn warn_off_all(&mut self, peer: PeerId, is_fed: bool) {
+    pub(crate) fn warn_off_all(&mut self, peer: PeerId, is_fed: bool, may_spare: bool) {
         self.sessions
             .of_peer(peer)
             .collect::<Vec<_>>()
             .into_iter()
-            .for_each(|s| self.say_behind(s, None, is_fed));
+            .for_each(|s| self.say_behind(s, None, is_fed, may_spare && self.spares_followers(s)));
     }
 
-    fn say_behind(&mut self, s: SessionSlot, object: Option<ObjectId>, is_fed: bool) {
+    fn say_behind(&mut self, s: SessionSlot, object: Option<ObjectId>, is_fed: bool, spares_followers: bool) {
         let parties = self.sessions[s].parties;
         if self.warnings.given.insert((s, object)) {
             self.write_about(parties, Some(Urgency::Normal), |session| Frame::Behind {
                 session,
                 object,
                 is_fed,
+                spares_followers,
             });
         }
     }
 
-    pub(crate) fn on_behind(&mut self, parties: Parties, object: Option<ObjectId>, is_fed: bool) {
+    pub(crate) fn on_behind(
+        &mut self,
+        parties: Parties,
+        object: Option<ObjectId>,
+        is_fed: bool,
+        spares_followers: bool,
+    ) {
         let Some(s) = self.named_session(parties) else { return };
         let (now, warnings) = (self.host.now(), &mut self.warnings);
         match object {
             Some(object) => warnings.note_gated(Lane { session: s, object }, now),
             None => {
-                let warning = warnings.warn(s, now);
+                let warning = warnings.warn(s, now, spares_followers);
                 warning.is_fed = is_fed;
                 self.host.refuse_promised_sends(
                     &self.sessions[s].shared,

@@ -131,8 +131,11 @@ impl<H: Host> Link<H> {
 
     /// Whether a shut session still accepts one-way messages on this import.
     pub(crate) fn is_spared(&self, s: SessionSlot, export: ExportId) -> bool {
-        self.shutters.shut.get(&s).is_some_and(|it| it.spares_followers)
-            && self.following.imports.get(&(s, export)).is_some_and(|it| it.shared.may_follow())
+        self.shutters.shut.get(&s).is_some_and(|it| it.spares_followers) && self.would_follow(s, export)
+    }
+
+    pub(crate) fn would_follow(&self, s: SessionSlot, export: ExportId) -> bool {
+        self.following.imports.get(&(s, export)).is_some_and(|it| it.shared.may_follow())
     }
 
     pub(crate) fn followers_with_sends(&mut self, is_meant: impl Fn(PeerId) -> bool) -> Vec<SessionId> {

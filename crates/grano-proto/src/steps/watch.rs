@@ -163,7 +163,7 @@ impl<H: Host> Link<H> {
     /// Tells a holder that an export has ended.
     pub(crate) fn say_gone(&mut self, Lane { session: s, object }: Lane, export: ExportId, error: &Error) {
         // A break has waited for the turns that were starting, and a revocation has not.
-        let is_exact = error.is_broken() && self.close_words(Some(s)) /*OLD*/&& std::env::var_os("OLD").is_none()/*END*/;
+        let is_exact = error.is_broken() && self.close_words(Some(s));
         let follows_words = is_exact && self.words.last_batch > self.log.acknowledged;
         let session = self.pair_of(self.sessions[s].parties);
         let gone = Frame::Gone { session, export, object, fault: error.into(), is_exact };

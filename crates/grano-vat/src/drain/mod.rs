@@ -25,6 +25,7 @@ mod order;
 mod roll;
 mod senders;
 mod shares;
+mod sparing;
 mod standby;
 mod steps;
 mod unaimed;

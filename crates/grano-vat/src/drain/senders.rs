@@ -53,7 +53,6 @@ impl Drain {
         self.roll.ask_again();
         let is_over = self.roll.ask_some(state, self.extent.is_stop());
         let have_stopped = self.roll.has_none_from(self.least_awaited(state));
-        /*OLD*/self.newcomers = self.roll.senders.len();/*END*/
         if is_over {
             self.roll.senders.retain(|it| it.standing > Standing::Newcomer);
         }

@@ -52,7 +52,6 @@ pub struct Drain {
     pub(super) roll: Roll,
     pub(super) holders: BTreeSet<AwaitedHolder>,
     blame: Blame,
-    /*OLD*/pub(super) newcomers: usize,/*END*/
     /// When it last waited for one of those to answer.
     senders_missed: Duration,
     /// Present once it has first caught up.
@@ -136,6 +135,7 @@ impl Drain {
             is_hurried: false,
             is_closed: false,
             laggards: BTreeSet::new(),
+            unspared: BTreeSet::new(),
             feeders: Default::default(),
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
@@ -161,7 +161,6 @@ impl Drain {
             all_listed: None,
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
-/*OLD*/newcomers: 0,/*END*/
             senders_missed: now,
             holders: BTreeSet::new(),
             probes: (id, id, now),
@@ -228,7 +227,7 @@ impl Drain {
             };
         }
         if self.outcome.is_none() && now >= self.next_log && tracing::enabled!(tracing::Level::DEBUG) {
-            self.next_log = now + LOG_EVERY/*OLD*/ / 5/*END*/;
+            self.next_log = now + LOG_EVERY;
             self.log_wait(&mut state);
         }
         drop(state);
@@ -308,10 +307,6 @@ impl Drain {
             behind = self.owed(state, if step == Step::Hold { u32::MAX } else { self.round }).len(),
             senders = self.roll.senders.len(),
             first = ?self.roll.senders.front().map(|it| (it.wait, it.unsent)),
-            /*OLD*/tasks = self.is_busy(state, Duration::ZERO, &BTreeSet::new()),
-            newcomers = self.newcomers,
-            hurried = state.host.drains.iter().any(|it| it.is_hurried),
-            reach = ?state.peers_of(&self.extent).into_iter().filter_map(|it| state.host.live_peer(it)).fold([0; 4], |mut n, p| { for (i, r) in [crate::owed::Reach::PromisedSend, crate::owed::Reach::SendElsewhere, crate::owed::Reach::Promise].into_iter().enumerate() { n[i] += p.owed.tokens.count(|it| it.reach == r); } n[3] += p.owed.tokens.count(|_| true); n }),/*END*/
             unaimed,
             gated = self.sends.sessions().count(),
             feeds = self.awaits_feeds(state),
@@ -374,6 +369,7 @@ impl Drain {
                 tenants.extend(scope.suppliers.iter().filter(|it| Some(it.1) == tenant).map(|it| Some(it.0)));
             }
         }
+        state.stop_sparing(self.id, seen.into_iter().flatten());
         // A third node's fault can hold a Flush up for a lease.
         let longest = self.scope(state).grace / 3;
         let is_due = |it: &SessionId| {
@@ -451,7 +447,7 @@ impl Drain {
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         self.next_hold = now + LONGEST_HOLD;
-        if (MOMENT..PATIENCE).contains(&held) && !self.scope(state).is_hurried /*OLD*/&& std::env::var_os("NOHURRY").is_none()/*END*/ {
+        if (MOMENT..PATIENCE).contains(&held) && !self.scope(state).is_hurried {
             let is_idle = || !self.is_busy(state, PATIENCE, &BTreeSet::new());
             self.scope(state).is_hurried = self.pauses_followers(state) && is_idle();
         }
@@ -471,8 +467,7 @@ impl Drain {
             || !following.is_empty()
             || !are_queued
             || held < LONGEST_HOLD
-                && (self.is_busy(state, held, &abandoned)
-                    || state.wake_unfinished(self.id, &abandoned) /*OLD*/&& std::env::var_os("OLD").is_none()/*END*/);
+                && (self.is_busy(state, held, &abandoned) || state.wake_unfinished(self.id, &abandoned));
         // Each list costs a round trip, so it is made when the work has ended.
         if is_working {
             self.all_listed = None;
@@ -511,9 +506,7 @@ impl Drain {
         if !self.vat.has_stopped_work() {
             let (scope, behind) = (self.scope(state).clone(), self.owed(state, u32::MAX));
             state.strand_unfinished(&scope, &behind);
-            if self.extent.is_stop() /*OLD*/&& std::env::var_os("OLD").is_none()
-            /*END*/
-            {
+            if self.extent.is_stop() {
                 state.tables_mut().for_each(|it| it.count_unstarted_sends(&scope));
             }
         }

@@ -113,6 +113,8 @@ pub(crate) struct Scope {
     pub is_closed: bool,
     /// The tenants that have stayed behind. They take no new one-way messages.
     pub laggards: BTreeSet<Option<PeerId>>,
+    /// Those of them that take none even on references that follow.
+    pub unspared: BTreeSet<PeerId>,
     /// The objects whose calls give a laggard more work all the same, and since when. They take no calls from other
     /// nodes. If that does not help, nor do their tenants' other objects.
     pub feeders: BTreeMap<(PeerId, Option<ObjectId>), Duration>,

@@ -621,9 +621,12 @@ impl Play<'_> {
             Step::Backlog(session, own, change) => {
                 Frame::Backlog { session: session.pair(), object: own.object(), change: change.into() }
             }
-            Step::Behind(session, own) => {
-                Frame::Behind { session: session.pair(), object: own.map(Own::object), is_fed: true }
-            }
+            Step::Behind(session, own) => Frame::Behind {
+                session: session.pair(),
+                object: own.map(Own::object),
+                is_fed: true,
+                spares_followers: false,
+            },
             Step::Pace(session, own, ration) => Frame::Pace {
                 session: session.pair(),
                 object: own.map(Own::object),

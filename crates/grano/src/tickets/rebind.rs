@@ -47,7 +47,7 @@ pub(super) fn follow(holder: Arc<grano_vat::Peer>, host: PublicKey, address: &[u
     let Ok((address, leaving)) = postcard::from_bytes::<Forwarding>(address) else { return };
     let (routes, host) = (Routes::of(holder.vat()), Ticket::at(address, host, Secret([0; 32])));
     let peer = Peer::from_raw(holder.clone());
-    let succession = leaving/*OLD*/.filter(|_| std::env::var_os("NOSCOUT").is_none())/*END*/.map(|leaving| routes.succession(&peer, &host, leaving));
+    let succession = leaving.map(|leaving| routes.succession(&peer, &host, leaving));
     let rebinding = Arc::new(Rebinding { holder: peer, host, routes, succession, binder: Mutex::default() });
     for lane in lanes {
         holder.spawn(rebinding.clone().rebind(lane)).detach();
@@ -60,18 +60,13 @@ impl Rebinding {
         if let Some(succession) = self.succession.clone() {
             succession.await;
         }
-        /*OLD*/let t0 = self.holder.raw().vat().now();/*END*/
         let _turn = tokio::select! {
             biased;
             () = lane.wanted() => None,
             turn = self.routes.background.0.acquire() => turn.ok(),
         };
         if !lane.is_forgotten() {
-            /*OLD*/let t1 = self.holder.raw().vat().now();
-            let binder = self.binder.lock().get_or_insert_with(|| self.holder.ask_host(&self.host, BINDER)).clone();
-            let _ = binder.settled().await; let t2 = self.holder.raw().vat().now();/*END*/
             let targets = self.show(&lane, end).await;
-            /*OLD*/if _turn.is_none() { tracing::debug!("rebound {} {} {} {}", (PATIENCE - (end - t0)).as_millis(), (t1-t0).as_millis(), (t2-t1).as_millis(), (self.holder.raw().vat().now()-t2).as_millis()); }/*END*/
             let broken = |error| vec![Cap::broken(as_break(error)); lane.passes.len()];
             let targets = targets.unwrap_or_else(broken);
             lane.resolve(targets);

@@ -44,12 +44,17 @@ impl Routes {
 
     async fn find_successor(self: Arc<Self>, peer: Peer, ticket: Ticket, leaving: PublicKey) {
         let serves = async |node: &Contact| {
-            while !server_named_by(&peer, &ticket, node).await.is_ok_and(|it| it.is_some_and(|it| it.key == node.key)) {
+            while !server_named_by(&peer, &ticket, node)
+                .await
+                .is_ok_and(|it| it.is_some_and(|it| it.key == node.key))
+            {
                 peer.sleep(ASK_AGAIN).await;
             }
             node.key
         };
-        let others = Vec::from_iter(ticket.nodes().iter().filter(|it| it.key != leaving).map(|it| Box::pin(serves(it))));
+        let others = Vec::from_iter(
+            ticket.nodes().iter().filter(|it| it.key != leaving).map(|it| Box::pin(serves(it))),
+        );
         if !others.is_empty() {
             tokio::select! {
                 biased;

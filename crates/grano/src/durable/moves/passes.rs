@@ -119,7 +119,8 @@ impl Tenant {
         let (term, late) = (self.term_in(term)?, || Error::failed("the ledger did not answer in time"));
         let mut holders = timeout(FOR_RECORD, self.record_cut(&term, parked)).await.map_err(|_| late())??;
         if !holders.is_empty() {
-            let forwarding: Forwarding = (self.services().address(&term)?, (!is_alone).then_some(self.services().key));
+            let forwarding: Forwarding =
+                (self.services().address(&term)?, (!is_alone).then_some(self.services().key));
             let address = records::to_bytes(&forwarding);
             let telling = until(|| {
                 holders.tell(&address);
