@@ -93,6 +93,8 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A stop counts its work](a-stop-counts-its-work.md)
 - [A host shuts its senders](shutting-senders.md)
 - [References follow a planned move](following.md)
+- [Where a move's pause goes](pauses-of-a-move.md)
+- [Why a reference through a share does not follow yet](following-through-shares.md)
 - [Only a grant's host says whether it is closed](who-judges-a-grant.md)
 - [A restored tenant is served only after a census](asking-the-fleet.md)
 - [Membership heals, and has no master](membership-without-a-master.md)
@@ -103,6 +105,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Whom a move refuses](whom-a-move-refuses.md)
 - [A move waits for a lull](a-move-waits-for-a-lull.md)
 - [A move waits for no lull](moving-without-a-lull.md)
+- [A move waits for its direct senders](waiting-for-direct-senders.md)
 - [A keeper delivers for a guest only under a lease, also while it stops](stays-end-with-their-lease.md)
 
 ### Overload and memory

@@ -9,3 +9,5 @@
 The first fix also began the wait again for one who had answered and was waiting for her facets, whenever her quiet link was heard from. A move then took 9 s, and `late.rs` failed.
 
 **What is left.** An outage that, with the trip after it, keeps her link silent for a whole 4 s.
+
+A move now [waits for such a holder](../waiting-for-direct-senders.md) for as long as her session lasts, and this fix has gone.

@@ -13,6 +13,7 @@ mod cases {
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
+    pub mod neighbours_share_does_not_follow;
     pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
@@ -36,6 +37,9 @@ fn main() -> Fallible<()> {
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
+        "neighbours_share_does_not_follow" => {
+            finish(virtual_time()?, neighbours_share_does_not_follow::run())
+        }
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())
         }

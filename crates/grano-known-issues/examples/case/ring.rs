@@ -1,7 +1,7 @@
 //! Three nodes that keep each other's ledgers, on a test network. Alice holds a tally of the first one's.
 
 use grano::testing::Network;
-use grano::{Contact, Data, Node, Peer, Ref, Result};
+use grano::{Contact, Data, Fleet, Node, Peer, Ref, Result};
 
 use crate::stage::pause;
 
@@ -33,6 +33,7 @@ impl Ring {
         for (index, key) in keys.iter().enumerate() {
             let others = [contact(index + 1), contact(index + 2)];
             let builder = Node::builder().key(key.clone()).data_dir(index.to_string()).saved::<Tally>();
+            let builder = builder.fleet(Fleet { seeds: (0..3).map(contact).collect(), nodes: Vec::new() });
             nodes.push(network.node(builder.keepers(others.clone()).keeps_for(others)).await?);
         }
         let (carol, alice) = (nodes[0].peer("carol").await?, network.peer().await);

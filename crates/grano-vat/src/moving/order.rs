@@ -50,7 +50,7 @@ impl Tables {
 
     /// Whether it is moving without the other tenants of its ledger.
     pub(crate) fn moves_alone(&self, peer: PeerId) -> bool {
-        self.takers_of(peer).any(|it| it.extent.is_one_tenant()) /*OLD*/&& std::env::var_os("OLD").is_none() /*END*/
+        self.takers_of(peer).any(|it| it.extent.is_one_tenant())
     }
 
     fn holds(&self, peer: PeerId) -> bool {

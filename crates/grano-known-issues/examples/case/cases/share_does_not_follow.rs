@@ -16,13 +16,19 @@ impl Shelf {
     }
 }
 
-pub async fn run() -> Fallible<()> {
-    let ring = Ring::start().await?;
-    let dave = ring.nodes[1].peer("dave").await?;
+/// The tally, as Alice gets it from a tenant of this node.
+pub async fn through_share(ring: &Ring, node: usize) -> Fallible<Ref<Tally>> {
+    let dave = ring.nodes[node].peer("dave").await?;
     let shelf = dave.host(Shelf(give(&ring.alice, &ring.tally, &dave).await?));
     let shelf = ring.alice.open::<Shelf>(dave.mint_for(&shelf, "shelf").outright().await?.ticket());
     let tally = if is_control() { ring.tally.clone() } else { shelf.take().await? };
     tally.add().await?;
+    Ok(tally)
+}
+
+pub async fn run() -> Fallible<()> {
+    let ring = Ring::start().await?;
+    let tally = through_share(&ring, 1).await?;
     ring.nodes[0].drain().await?;
     let outcome = tally.add().await;
     check!(outcome.is_ok(), "after the drain a call gave {outcome:?}");
