@@ -37,7 +37,7 @@ async fn one_whose_sharer_comes_along_follows_and_ends_with_the_share() -> Resul
     let (diary, grant) = it.through_share(&it.alice).await?;
     let moving = async { it.there_and_back(Change::Drain).await.unwrap() };
     let accepted = sending(&diary, moving).await;
-    assert_eq!(numbers_of(&diary.lines().await?, "alice"), Vec::from_iter(0..accepted.len() as u32));
+    assert_eq!(numbers_of(&diary.lines().await?, "alice"), accepted);
     it.node(0).peer("dave").await?.revoke(grant.id()).await?;
     assert_eq!(diary.lines().await.unwrap_err().kind(), ErrorKind::Revoked);
     Ok(())
