@@ -94,16 +94,21 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A stop counts its work](a-stop-counts-its-work.md)
 - [A host shuts its senders](shutting-senders.md)
 - [References follow a planned move](following.md)
+- [Where a move's pause goes](pauses-of-a-move.md)
+- [Why a reference through a share does not follow yet](following-through-shares.md)
 - [Only a grant's host says whether it is closed](who-judges-a-grant.md)
 - [A restored tenant is served only after a census](asking-the-fleet.md)
 - [Membership heals, and has no master](membership-without-a-master.md)
 - [One view of the fleet, and a rolling restart](one-view-of-the-fleet.md)
+- [Placing tenants with no list of names, and rebalancing by waits](placement.md)
+- [A node in a container](containers.md)
 - [Timing every method for about 1%](timing-methods.md)
 - [Spans, without the OpenTelemetry crates](spans.md)
 - [A stop counts the messages on a promise that breaks](stop-counts-broken-promises.md)
 - [Whom a move refuses](whom-a-move-refuses.md)
 - [A move waits for a lull](a-move-waits-for-a-lull.md)
 - [A move waits for no lull](moving-without-a-lull.md)
+- [A move waits for its direct senders](waiting-for-direct-senders.md)
 - [A keeper delivers for a guest only under a lease, also while it stops](stays-end-with-their-lease.md)
 
 ### Overload and memory

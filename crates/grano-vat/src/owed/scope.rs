@@ -105,11 +105,16 @@ pub(crate) struct Scope {
     pub has_successor: bool,
     /// The number of the last message that was queued before its hold.
     pub held_from: u64,
+    /// Its hold has finished what was running, and keeps references that follow waiting only for newcomers and messages
+    /// on promises. Under load there are always more, so it acts as if its first second were over.
+    pub is_hurried: bool,
     /// A move's hold starts no more one-way messages from other nodes. Its direct senders have finished before it, so
     /// those were on a promise or behind a facet, and there may be no end to them.
     pub is_closed: bool,
     /// The tenants that have stayed behind. They take no new one-way messages.
     pub laggards: BTreeSet<Option<PeerId>>,
+    /// Those of them that take none even on references that follow.
+    pub unspared: BTreeSet<PeerId>,
     /// The objects whose calls give a laggard more work all the same, and since when. They take no calls from other
     /// nodes. If that does not help, nor do their tenants' other objects.
     pub feeders: BTreeMap<(PeerId, Option<ObjectId>), Duration>,
