@@ -30,8 +30,8 @@ Another model then compared the rest with the manual, and found five more. Since
 | A stop that counted anything, or a move beside a new reference, excused any loss | The manual allows both, since a silent sender counts as one. But each holder records the count that came with her break, and it must include all that never came. | `no_fault_excuses_a_loss_that_its_sender_was_not_told_of` |
 | A saved object's reference could break at any time in the storm, which that list had missed | Once it has worked, only if its ledger's term or its tenant's stay can have ended | `a_saved_objects_reference_breaks_only_after_a_fault_too` |
 
-The first run with these found [4.601](4.601-guarded-count-is-short.md), and nothing else (seed 55001). After that fix seeds 55002 to 55004 were clean, and so were two short audits.
-The seeded runs had four nodes on four busy cores, storms of 40 to 50 s, and 8 to 10 new references a second. Seed 55002 and the short audits came before the last row. The full audit has not been run with them.
+The first run with these found [4.601](4.601-guarded-count-is-short.md), and nothing else (seed 55001). After that fix seeds 55002 to 55005 were clean, and so were two short audits.
+The seeded runs had four nodes on four busy cores, storms of 25 to 50 s, and 8 to 12 new references a second. Seed 55002 and the short audits came before the last row. The full audit has not been run with them.
 
 The expected failure planted a break of an unsettled holder's reference. Its control planted that break too, so it showed the bug either way. The first row's tests replace it, each with an honest record beside the planted one.
 
