@@ -544,22 +544,24 @@ async fn a_restore_from_before_her_logout_brings_back_no_alarm_or_listener_of_th
 
 #[tokio::test(start_paused = true)]
 async fn a_login_that_ends_while_its_holder_is_away_from_a_move_does_not_follow() -> Result<()> {
-    for expires in [false, true] {
+    for end in ["none", "logout", "expiry"] {
         let office = Office::new(true, Other::Remote).await?;
-        let (ring, (login, first)) = (&office.ring, office.log_in(MINUTE / 15).await?);
+        let lifetime = if end == "expiry" { MINUTE / 15 } else { HOUR };
+        let (ring, (login, first)) = (&office.ring, office.log_in(lifetime).await?);
         let (carols, books) = (ring.ticket(CAROL, |it| it).await?, both(&first).await?);
         // She gets her passes, and cannot show them yet.
         ring.network.cut(&ring.alice, ring.node(DAVE));
         ring.node(CAROL).move_peer(&office.carol, ring.node(DAVE).key()).await?;
-        if expires {
-            sleep(MINUTE / 15).await;
-        } else {
+        if end == "logout" {
             assert!(ring.bob.open::<Book>(&carols).revoke(login.id()).await?);
+        } else {
+            sleep(MINUTE / 15).await;
         }
         ring.network.heal();
-        for book in books.iter().chain([&first]) {
-            assert!(book.edit().await.is_err(), "{expires}");
+        for book in [&first, &books[0]] {
+            assert_eq!(book.edit().await.is_ok(), end == "none", "{end}");
         }
+        assert!(end == "none" || books[1].edit().await.is_err(), "{end}");
     }
     Ok(())
 }
