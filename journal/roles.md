@@ -71,6 +71,16 @@ Instructions of plain operations, in `--release` builds without LTO, just before
 
 So cores and the p99 rise by 4% at most, and packets not at all. But the p99's excess over the floor rose in all three pairs, by 19 to 50%. It differed by 40% between plain runs, so a quiet machine must say how much of that is real.
 
+A tester repeated it at e9b70c8a on 10 cores of their own, with a quarter of the messages, a tenth of the objects and 20 s of load. Each pair is none narrowed, and then half.
+
+| Seed | Share p99, ms | Its excess, p99 | Its excess, p99.9 | Cores |
+|---|---|---|---|---|
+| 55701 | 81.9, 82.9 | 14.6, 15.9 | 26, 46 | 5.86, 5.92 |
+| 55702 | 81.9, 82.9 | 14.9, 17.9 | 26, 36 | 6.03, 6.02 |
+| 55703 | 80.9, 81.9 | 14.3, 16.3 | 30, 50 | 5.77, 5.98 |
+
+The p99 rose by 1% and cores by 4% at most. The excess rose in every pair again, by 9 to 21% at the p99, so that is real. It is not traced.
+
 ## What stands in the way
 
 Each narrowed share makes an offer at its giver. Each expiry takes a gate, a row and an export of its own at its host, where plain shares of one object in a session are one export. Rounding expiries down to share those would cut the memory, and was not tried.

@@ -243,7 +243,7 @@ impl Walk {
 
     async fn finish_moving(&mut self) {
         if let Some(moving) = self.moving.take()
-            && moving.await.unwrap().is_ok()
+            && moving.await.unwrap().inspect_err(|error| println!("it did not move: {error}")).is_ok()
         {
             self.count("moved");
         }
@@ -253,7 +253,9 @@ impl Walk {
         self.finish_moving().await;
         let (host, other) = (self.below(HOSTS.len()), self.below(3));
         let (peer, node) = self.find(host)?;
-        let what = match self.below(5) {
+        let way = self.below(5);
+        println!("disturbance {way} of host {host} at node {node}, with node {other}");
+        let what = match way {
             0 | 1 => {
                 let (home, next) = (self.ring.node(node).clone(), self.ring.node(other).key());
                 // The next steps meet it.
@@ -265,10 +267,21 @@ impl Walk {
                 let backup = peer.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat();
                 let home = self.ring.node(node);
                 home.withdraw_peer(HOSTS[host].0).await?;
-                home.restore_peer().append(&backup).await?.finish().await?.reopen_all().await?;
+                let (restore, end) = (
+                    async || home.restore_peer().append(&backup).await?.finish().await,
+                    Instant::now() + MINUTE * 5,
+                );
+                // It is refused while a node that has just started is not serving yet.
+                let restored = loop {
+                    match restore().await {
+                        Err(_) if Instant::now() < end => sleep(MINUTE / 12).await,
+                        outcome => break outcome,
+                    }
+                };
+                restored.expect("it is restored").reopen_all().await.expect("its grants reopen");
                 "restored"
             }
-            way => {
+            _ => {
                 let stopping = self.ring.nodes[node].take().expect("it is running");
                 if way == 3 {
                     stopping.shutdown().await;
@@ -321,7 +334,7 @@ impl Walk {
             // Any step may fail, since a break or a refusal gives nobody anything.
             drop(match self.below(40) {
                 0..4 => soon(self.arrive()).await,
-                4..7 => self.disturb().await,
+                4..7 => self.disturb().await.inspect_err(|error| println!("it was not disturbed: {error}")),
                 7..9 if !self.revocable.is_empty() => {
                     let index = self.below(self.revocable.len());
                     soon(self.revoke(self.revocable[index])).await
