@@ -19,10 +19,14 @@ const CROWD: usize = 32;
 const FEW: usize = 8;
 /// One who would wait behind this many is put off, or behind twice as many once he has brought a cookie.
 const THRONG: usize = 128;
-/// Those who are put off are to return a little faster than others are answered, but at least this far apart. Beyond the longest wait, they are spread over its second half.
+/// Those who are put off are to return a little faster than others are answered, but at least this far apart.
 const RETURN_GAP: Duration = Duration::from_micros(200);
 const SHORTEST_WAIT: Duration = Duration::from_millis(50);
-pub const LONGEST_WAIT: Duration = Duration::from_secs(7);
+/// That schedule reaches this far, which leaves a dialler time within its lease.
+pub const NEAR_WAIT: Duration = Duration::from_secs(7);
+/// Those who find it full return this far apart, so that refusing them costs the same however many they are.
+const OVERFLOW_GAP: Duration = Duration::from_micros(150);
+pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
 const MAX_WAITING: usize = 1024;
 /// A cookie is good for this period and the next.
 const COOKIE_PERIOD: Duration = Duration::from_secs(60);
@@ -79,8 +83,11 @@ pub struct Admission {
     /// Where each address's latest is.
     places: HashMap<Target, Place>,
     serial: u64,
-    /// When the last who was put off is to return.
+    /// When the last who was put off is to return, and the last who found that schedule full.
     last_return: Time,
+    last_overflow: Time,
+    /// When the latest are to return, by their initiations' first bytes. A copy must not take a second place.
+    told: HashMap<u8, (Mac, Time)>,
     /// The usual time between two answers while a throng waits, and when the last was.
     pace: (Duration, Time),
 }
@@ -134,12 +141,25 @@ impl Admission {
     }
 
     /// If they came again as they liked, refusing them would leave no time for letting any in.
-    fn next_wait(&mut self, now: Time, [random, ..]: Mac) -> Duration {
-        let half = LONGEST_WAIT / 2;
-        self.last_return = (self.last_return + RETURN_GAP.max(self.pace.0 * 3 / 4))
-            .clamp(now + SHORTEST_WAIT, now + LONGEST_WAIT);
-        let wait = self.last_return - now;
-        if wait == LONGEST_WAIT { half + half * random.into() / 256 } else { wait }
+    fn next_wait(&mut self, now: Time, mac @ [slot, ..]: Mac) -> Duration {
+        let told = self.told.get(&slot).filter(|&&(other, time)| other == mac && now < time).copied();
+        let time = told.map_or_else(|| self.next_return(now, slot), |(_, time)| time);
+        self.told.insert(slot, (mac, time));
+        time - now
+    }
+
+    fn next_return(&mut self, now: Time, random: u8) -> Time {
+        let near = (self.last_return + RETURN_GAP.max(self.pace.0 * 3 / 4)).max(now + SHORTEST_WAIT);
+        let far = (self.last_overflow + OVERFLOW_GAP).max(now + NEAR_WAIT / 2);
+        if near <= now + NEAR_WAIT {
+            self.last_return = near;
+            near
+        } else if far <= now + LONGEST_WAIT {
+            self.last_overflow = far;
+            far
+        } else {
+            now + LONGEST_WAIT / 2 + LONGEST_WAIT / 2 * random.into() / 256
+        }
     }
 
     pub fn note_answer(&mut self, now: Time) {
@@ -226,7 +246,7 @@ mod tests {
             let way = Target::from(SocketAddr::from(((0x7f00_0000 + number).to_be_bytes(), 1))).into();
             let mut admit = |cookie| {
                 let (from, noise, part) = Default::default();
-                let initiation = Initiation { way, from, mac: [number as u8; 16], noise, part };
+                let initiation = Initiation { way, from, mac: u128::from(number).to_le_bytes(), noise, part };
                 admission.admit(Time(1), &secret, initiation, (cookie, insists))
             };
             match admit(Mac::default())? {
@@ -237,7 +257,9 @@ mod tests {
         let waits: Vec<_> = (0..100_000).filter_map(|number| dial(number, false)).collect();
         assert_eq!((waits.len(), waits[0]), (100_000 - THRONG, SHORTEST_WAIT));
         let in_second = |second| waits.iter().filter(|wait| wait.as_secs() == second).count();
-        assert!((0..7).all(|second| (4500..25_000).contains(&in_second(second))) && in_second(7) == 0);
+        assert!((0..13).all(|second| (4500..12_000).contains(&in_second(second))));
+        assert!(waits.iter().all(|wait| wait.as_secs() < 14));
+        assert_eq!(dial(99_999, false), waits.last().copied(), "a copy takes no second place");
         assert_eq!(dial(100_000, true), None);
     }
 
@@ -250,7 +272,7 @@ mod tests {
             admission.insert(1, Initiation { way, from, mac, noise, part });
         }
         (0..2000).for_each(|answer| admission.note_answer(Time(0) + gap * answer));
-        let last = (0..1000).map(|_| admission.next_wait(Time(0), Mac::default())).last().unwrap();
+        let last = (0..1000_u128).map(|it| admission.next_wait(Time(0), it.to_le_bytes())).last().unwrap();
         assert!((700 * gap..1000 * gap).contains(&last), "{last:?}");
     }
 

@@ -15,6 +15,7 @@ const MOST_OVERTAKERS: usize = 4;
 
 pub struct Dial {
     pub link: LinkId,
+    pub remote: PublicKey,
     pub way: Way,
     pub initiator: Initiator,
     pub cookie: Mac,
@@ -66,6 +67,7 @@ impl Dial {
         let (mac, (cookie, overtakers)) = (initiation_mac(remote, id, &noise), Default::default());
         Some(Self {
             link,
+            remote,
             way,
             initiator,
             cookie,

@@ -13,7 +13,7 @@ use grano_vat::{Cursor, LinkId, PublicKey, SecretKey, Time, Vat};
 use smallvec::SmallVec;
 
 pub use self::apart::{Unanswered, Worked};
-use crate::admission::{Admission, Initiation, LONGEST_WAIT, Rebuff};
+use crate::admission::{Admission, Initiation, LONGEST_WAIT, NEAR_WAIT, Rebuff};
 use crate::allowance::{Allowance, Unproven};
 use crate::beacons::Beacons;
 use crate::connection::{Connection, Context};
@@ -104,6 +104,8 @@ pub struct Handshakes {
     dials_of: HashMap<LinkId, SmallVec<[ConnectionId; 2]>>,
     /// Links whose other nodes have said not to dial until then.
     put_off: HashMap<LinkId, Time>,
+    /// The whole wait, which may outlast a link. Anybody can name an address for a node, so it holds only for that one.
+    stay_away: HashMap<(PublicKey, Target), Time>,
     pub admission: Admission,
     pub beacons: Beacons,
     unproven: Unproven,
@@ -123,6 +125,7 @@ impl Handshakes {
             dials: HashMap::default(),
             dials_of: HashMap::default(),
             put_off: HashMap::default(),
+            stay_away: HashMap::default(),
             admission: Admission::default(),
             beacons: Beacons::default(),
             unproven: Unproven::default(),
@@ -139,6 +142,9 @@ impl Handshakes {
 
     /// Sends an initiation, or repeats a recent one. `id` is for a new one.
     pub fn dial(&mut self, vat: &Vat, context: &mut Context<'_>, id: ConnectionId, link: LinkId, way: Way) {
+        if let Some(until) = self.away_until(vat, link, way).filter(|&until| context.now < until) {
+            return self.put_off(context.now, link, until);
+        }
         let mut earlier = self.dials_of.get(&link).into_iter().flatten().map(|id| &self.dials[id]);
         let last = earlier.rfind(|dial| dial.way == way);
         if let Some(dial) = last.filter(|dial| context.now < dial.started + STALE) {
@@ -192,8 +198,20 @@ impl Handshakes {
 
     pub fn take_later(&mut self, now: Time, id: ConnectionId, millis: u16) {
         if let Some(dial) = self.dials.get(&id).filter(|dial| !dial.insists) {
-            self.put_off.insert(dial.link, now + Duration::from_millis(millis.into()).min(LONGEST_WAIT));
+            let until = now + Duration::from_millis(millis.into()).min(LONGEST_WAIT);
+            self.stay_away.insert((dial.remote, dial.way.target()), until);
+            self.put_off(now, dial.link, until);
         }
+    }
+
+    /// The link's other addresses get their turn within its lease.
+    fn put_off(&mut self, now: Time, link: LinkId, until: Time) {
+        self.put_off.insert(link, until.min(now + NEAR_WAIT));
+    }
+
+    fn away_until(&self, vat: &Vat, link: LinkId, way: Way) -> Option<Time> {
+        let remote = vat.links().status(link)?.remote;
+        self.stay_away.get(&(remote, way.target())).copied().filter(|_| !vat.links().is_close_to(&remote))
     }
 
     pub fn put_off_until(&self, link: LinkId) -> Time {
@@ -319,6 +337,7 @@ impl Handshakes {
 
     pub fn expire(&mut self, now: Time) {
         self.put_off.retain(|_, until| now < *until);
+        self.stay_away.retain(|_, until| now < *until);
         self.failed += self.dials.extract_if(|_, dial| now > dial.started + DEADLINE).count() as u64;
         self.dials_of.retain(|_, ids| {
             ids.retain(|id| self.dials.contains_key(id));

@@ -28,6 +28,10 @@ const LIGHT_BYTES: usize = 16 << 10;
 const LEAST_READ: usize = 1 << 10;
 /// A member keeps its turn until this much has been read, so that small datagrams get as much as large ones.
 const VISIT_BYTES: usize = 128 << 10;
+/// A sender is heavy once so much has come in large datagrams, within the period. A light one's may be padded, and the
+/// kernel compares each datagram for the shared socket with every socket here.
+const HEAVY_BYTES: usize = 16 << 10;
+const HEAVY_PERIOD: Duration = Duration::from_secs(1);
 /// How long the sockets stay after the node last fell behind, and how long an unused one stays.
 const CALM: Duration = Duration::from_secs(5);
 /// The pause after a socket could not be made.
@@ -52,6 +56,8 @@ struct Member {
 pub(super) struct Crowd {
     members: HashMap<Token, Member>,
     senders: HashSet<(SocketAddr, usize)>,
+    /// What others have sent in this period, and when that ends.
+    suspects: (HashMap<SocketAddr, usize>, Time),
     /// The members that may have input: the heavy, and the light. A caller who was behind for a moment may have
     /// been taken for a heavy sender, and would stay behind if he waited for all of those.
     ready: [VecDeque<Token>; 2],
@@ -66,6 +72,7 @@ impl Crowd {
         Self {
             members: HashMap::default(),
             senders: HashSet::default(),
+            suspects: Default::default(),
             ready: Default::default(),
             last_token: FIRST_CROWD_TOKEN,
             most: MAX_SOCKETS.min(socket::descriptors() / 4),
@@ -78,11 +85,15 @@ impl Crowd {
         self.until = now + CALM;
     }
 
-    /// Whether a heavy sender at a shared socket should get its own.
-    pub(super) fn wants(&self, now: Time, sender: SocketAddr, shared: usize) -> bool {
-        (self.next_try..self.until).contains(&now)
-            && self.members.len() < self.most
-            && !self.senders.contains(&(sender, shared))
+    /// Notes `bytes` in large datagrams at a shared socket. Returns whether their sender should get its own.
+    pub(super) fn wants(&mut self, now: Time, (sender, shared): (SocketAddr, usize), bytes: usize) -> bool {
+        let has_room = (self.next_try..self.until).contains(&now) && self.members.len() < self.most;
+        if !has_room || self.senders.contains(&(sender, shared)) {
+            return false;
+        }
+        let sent = self.suspects.0.entry(sender).or_default();
+        *sent += bytes;
+        *sent >= HEAVY_BYTES
     }
 
     /// `socket` has the address to which `sender` sends.
@@ -148,6 +159,9 @@ impl Crowd {
 
     /// Closes the sockets that are needed no more.
     pub(super) fn tidy(&mut self, now: Time) {
+        if self.suspects.1 <= now {
+            self.suspects = (HashMap::default(), now + HEAVY_PERIOD);
+        }
         let is_needless = |it: &Member| !it.bound.may_have_input && now > self.until.min(it.last_read + CALM);
         for (_, member) in self.members.extract_if(|_, member| is_needless(member)) {
             self.senders.remove(&(member.sender, member.shared));
@@ -160,6 +174,20 @@ mod tests {
     use std::net::UdpSocket;
 
     use super::*;
+
+    #[test]
+    fn padded_probes_earn_no_socket_and_an_upload_does() {
+        let (mut crowd, sender) = (Crowd::new(), (SocketAddr::from(([127, 0, 0, 1], 1)), 0));
+        let mut earns = |start: Time, gap| {
+            (0..100).map(|count| start + Duration::from_millis(gap) * count).any(|now| {
+                crowd.fell_behind(now);
+                crowd.tidy(now);
+                crowd.wants(now, sender, 1200)
+            })
+        };
+        assert!(!earns(Time(0), 100));
+        assert!(earns(Time(0) + Duration::from_secs(10), 10));
+    }
 
     #[test]
     fn small_datagrams_are_read_in_one_visit_and_their_sender_then_goes_first() -> io::Result<()> {
