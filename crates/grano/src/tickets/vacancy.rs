@@ -68,9 +68,18 @@ async fn ask_until_filled(peer: &Peer, ticket: &Ticket) {
         if !goes_on {
             return;
         }
-        peer.sleep(ASK_AGAIN).await;
+        peer.sleep(pause_for(peer, node)).await;
     };
     select_all(nodes.iter().enumerate().map(|(index, node)| Box::pin(ask(index, node)))).await;
+}
+
+/// A node with a crowd is asked about as often as it would be sent a heartbeat, since each of the crowd asks for himself.
+fn pause_for(peer: &Peer, node: &Contact) -> Duration {
+    let mut links = peer.raw().vat().links();
+    let status = links.open_link(&node.key).and_then(|link| links.status(link));
+    status
+        .filter(|it| it.is_patient)
+        .map_or(ASK_AGAIN, |it| it.heartbeat.mul_f64(rand::random_range(0.5..1.0)))
 }
 
 /// Who serves the ticket's host, as far as `node` knows.
