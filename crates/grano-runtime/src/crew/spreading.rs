@@ -29,6 +29,19 @@ struct Place {
     /// Its traffic in the last few reviews.
     lately: u64,
     is_recalled: bool,
+    has_socket: bool,
+}
+
+impl Place {
+    fn new(worker: WorkerId, traffic: Traffic, lately: u64) -> Self {
+        Self { worker, traffic, lately, is_recalled: false, has_socket: false }
+    }
+
+    /// The kernel compares each datagram for the shared socket with every other socket at its port. A crowd has too
+    /// many datagrams for that, so beside one only heavy links have sockets.
+    fn deserves_socket(&self, lodgers: &Lodgers) -> bool {
+        lodgers.len() == 0 || self.lately >= if self.has_socket { HEAVY_LATELY / 8 } else { HEAVY_LATELY }
+    }
 }
 
 pub(crate) struct Spreading {
@@ -67,7 +80,7 @@ impl Spreading {
     #[inline]
     pub(crate) fn count(&mut self, link: LinkId, bytes: usize) {
         if self.given.len() > 1 {
-            let new = || Place { worker: FIRST, traffic: Traffic::default(), lately: 0, is_recalled: false };
+            let new = || Place::new(FIRST, Traffic::default(), 0);
             self.places.entry(link).or_insert_with(new).traffic.count(bytes);
         }
     }
@@ -133,7 +146,7 @@ impl Spreading {
                     }
                     if let Some(worker) = self.lodgers.remove(link) {
                         let lately = traffic.take();
-                        self.places.insert(link, Place { worker, traffic, lately, is_recalled: false });
+                        self.places.insert(link, Place::new(worker, traffic, lately));
                     }
                     self.place(link, FIRST);
                     self.crew.vat.links().carry(link);
@@ -159,6 +172,7 @@ impl Spreading {
         let place = self.places.get_mut(&link).expect("a link that moves has a place");
         let before = std::mem::replace(&mut place.worker, worker);
         place.is_recalled = false;
+        place.has_socket &= worker != FIRST;
         let (other, change) = if worker == FIRST { (before, -1) } else { (worker, 1) };
         self.count_given(other, change);
     }
@@ -239,12 +253,16 @@ impl Spreading {
                 sockets.web.send_away(self.crew.vat.now(), address.remote, self.crew.env(worker).clone());
             let Some(socket) = socket else { return Ok(()) };
             Berth::Web(socket)
-        } else if is_lodger || self.spare_sockets == 0 {
-            Berth::Shared
-        } else {
+        } else if let Some(place) = self.places.get_mut(&link).filter(|it| it.deserves_socket(&self.lodgers))
+            && !is_lodger
+            && self.spare_sockets > 0
+        {
             let socket = sockets.dedicate(address)?;
             self.spare_sockets -= 1;
+            place.has_socket = true;
             Berth::Udp(socket)
+        } else {
+            Berth::Shared
         };
         debug!(address = %address.remote, worker = worker.0, "a link has gone to another worker");
         if is_lodger {
@@ -269,8 +287,13 @@ impl Spreading {
         let mut workers: Vec<_> =
             loads.take(self.given.len()).map(|load| Reading { load, links: Vec::new() }).collect();
         let may_give = self.is_restless || workers[0].load >= FULL;
+        // These come back to leave their sockets, and go again.
+        let mut undeserving = Vec::new();
         self.places.retain(|&link, place| {
             place.lately = place.lately * 3 / 4 + place.traffic.take();
+            if place.has_socket && !place.is_recalled && !place.deserves_socket(&self.lodgers) {
+                undeserving.push(Move::Link { link, to: place.worker.0.into() });
+            }
             if place.worker != FIRST || may_give && is_steady(link) {
                 workers[usize::from(place.worker.0)].links.push((link, place.lately));
             }
@@ -279,7 +302,7 @@ impl Spreading {
         self.balance.stride = self.crew.first.efforts.longest_stride();
         let moves =
             if self.is_restless { at_random(&workers) } else { self.balance.review(workers, reviews) };
-        for step in moves {
+        for step in undeserving.into_iter().chain(moves) {
             match step {
                 Move::Link { link, to } => {
                     self.recall(link);
