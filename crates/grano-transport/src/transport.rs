@@ -572,9 +572,9 @@ impl Transport {
         }
     }
 
-    /// An initiation for another thread to answer, while many wait. Pass the result to [`Self::take_worked`].
+    /// An initiation for another thread to answer, while many wait and live links do not. Pass the result to [`Self::take_worked`].
     pub fn spare_handshake(&mut self) -> Option<Unanswered> {
-        let id = (self.next_handshake() <= self.vat.now()).then(|| self.new_id())?;
+        let id = (self.next_handshake() == Time(0)).then(|| self.new_id())?;
         self.handshakes.give_out(id)
     }
 

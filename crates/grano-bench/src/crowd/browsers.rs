@@ -1,6 +1,7 @@
 //! A few threads that are the bindings of many clients.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -18,8 +19,9 @@ use crate::clock::{NEVER, Nanos, duration, from_seconds, monotonic};
 
 /// A client gets its turns as a browser's background tab does, but on time for its links.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
-/// Timers get at least this long between two reads, and as long as reading took.
-const TIMERS_SLICE: Nanos = 1_000_000;
+/// Between two reads, the clients that have input get this long, and then so do timers. Real clients share no socket, so
+/// this one must not overflow.
+const SLICE: Nanos = 1_000_000;
 const ORDERS: Token = Token(usize::MAX);
 
 pub enum Order {
@@ -42,7 +44,7 @@ impl Browsers {
             };
             std::thread::Builder::new().name("browser".into()).spawn(move || {
                 let windows = (first..clients).step_by(threads as usize).map(|it| Window::new(it, tally));
-                let (windows, timers) = (windows.collect(), BTreeSet::new());
+                let (windows, timers) = (windows.collect(), Default::default());
                 drop(ready);
                 Browser { windows, threads, wires, timers, tally }.run(poll, &inbox);
             })?;
@@ -94,7 +96,9 @@ struct Browser {
     windows: Vec<Window>,
     threads: u32,
     wires: Box<dyn Wires + Send>,
-    timers: BTreeSet<(Nanos, usize)>,
+    /// Of the clients that follow, and of the others. Real clients share no core, so when this thread is full, those who
+    /// dial must not cost those who are in their leases.
+    timers: [BTreeSet<(Nanos, usize)>; 2],
     tally: &'static Tally,
 }
 
@@ -102,9 +106,9 @@ impl Browser {
     fn run(mut self, mut poll: Poll, orders: &mpsc::Receiver<(u32, Order)>) {
         let (mut events, mut stirred) = (Events::with_capacity(256), VecDeque::new());
         loop {
-            let wait = self.timers.first().map(|&(due, _)| duration(due - monotonic()));
-            let _ = poll.poll(&mut events, wait);
-            let woken = monotonic();
+            let first = self.timers.iter().filter_map(BTreeSet::first).min();
+            let wait = first.map(|&(due, _)| duration(due - monotonic()));
+            let _ = poll.poll(&mut events, if stirred.is_empty() { wait } else { Some(Duration::ZERO) });
             for (client, order) in orders.try_iter() {
                 let index = (client / self.threads) as usize;
                 match order {
@@ -123,12 +127,20 @@ impl Browser {
                     stirred.push_back(index);
                 });
             }
-            stirred.drain(..).for_each(|index| self.turn(index));
-            let end = monotonic() + TIMERS_SLICE.max(monotonic() - woken);
+            let end = monotonic() + SLICE;
+            while monotonic() < end
+                && let Some(index) = stirred.pop_front()
+            {
+                self.turn(index);
+            }
+            let end = monotonic() + SLICE;
             while let now = monotonic()
                 && now < end
             {
-                let Some(&(due, index)) = self.timers.first().filter(|(due, _)| *due <= now) else { break };
+                // Those who dial also wait for all input, which may be the answer.
+                let lines = &self.timers[..if stirred.is_empty() { 2 } else { 1 }];
+                let mut firsts = lines.iter().filter_map(BTreeSet::first);
+                let Some(&(due, index)) = firsts.find(|(due, _)| *due <= now) else { break };
                 self.tally.times.lateness.record(Some(now - due));
                 self.turn(index);
             }
@@ -159,7 +171,9 @@ impl Browser {
         };
         let quiet = window.client.quiet_for();
         let due = monotonic() + from_seconds((after_ms / 1e3).max(quiet.min(LONGEST_SLEEP).as_secs_f64()));
-        self.timers.remove(&(std::mem::replace(&mut window.due, due), index));
-        self.timers.insert((due, index));
+        let old = (std::mem::replace(&mut window.due, due), index);
+        self.timers.iter_mut().any(|line| line.remove(&old));
+        let is_out = self.tally.following[window.number as usize].load(Relaxed) == 0;
+        self.timers[usize::from(is_out)].insert((due, index));
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use grano_transport::{Address, Socket as _, Transport};
 use grano_vat::{Env, LinkId, Time, WorkerId};
 use tracing::debug;
@@ -19,6 +19,10 @@ use crate::udp::UdpSockets;
 /// Each takes several system calls.
 const MOVES_PER_TURN: usize = 8;
 const LODGERS_PER_TURN: usize = 64;
+/// A worker with more letters than this has two turns' worth waiting.
+const MANY_LETTERS: usize = 256;
+/// Beside a crowd, a link with less traffic than this is not worth a review.
+const LIGHT_LATELY: u64 = HEAVY_LATELY / 8;
 /// The pause after a worker or a socket could not be made.
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -40,7 +44,7 @@ impl Place {
     /// The kernel compares each datagram for the shared socket with every other socket at its port. A crowd has too
     /// many datagrams for that, so beside one only heavy links have sockets.
     fn deserves_socket(&self, lodgers: &Lodgers) -> bool {
-        lodgers.len() == 0 || self.lately >= if self.has_socket { HEAVY_LATELY / 8 } else { HEAVY_LATELY }
+        lodgers.len() == 0 || self.lately >= if self.has_socket { LIGHT_LATELY } else { HEAVY_LATELY }
     }
 }
 
@@ -91,6 +95,11 @@ impl Spreading {
 
     pub(crate) fn lodgers(&self) -> usize {
         self.lodgers.len()
+    }
+
+    /// Whether the datagrams that have been passed on to a crowd's workers are piling up.
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.lodgers.len() > 0 && self.crew.envs().skip(1).any(|env| env.desk.letters.len() > MANY_LETTERS)
     }
 
     pub(crate) fn is_away(&self, link: LinkId) -> bool {
@@ -197,7 +206,9 @@ impl Spreading {
             self.crew.first.desk.put(Letter::Datagram(address, bytes));
         }
         if self.given.len() > 1 && now >= self.last_review + SPAN {
-            self.review(now, |link| {
+            let has_crowd =
+                datagrams.totals().connections + self.lodgers.len() > self.crew.vat.config().eager_links;
+            self.review(now, has_crowd && !self.is_restless, |link| {
                 may_move(link) && datagrams.steady_address(link).is_some() && !datagrams.is_new(link)
             });
         }
@@ -281,7 +292,7 @@ impl Spreading {
         Ok(())
     }
 
-    fn review(&mut self, now: Time, is_steady: impl Fn(LinkId) -> bool) {
+    fn review(&mut self, now: Time, has_crowd: bool, is_steady: impl Fn(LinkId) -> bool) {
         let reviews = (now - std::mem::replace(&mut self.last_review, now)).div_duration_f32(SPAN) as u32;
         let loads = self.crew.envs().map(|env| env.desk.load()).chain(std::iter::repeat(0.));
         let mut workers: Vec<_> =
@@ -294,6 +305,9 @@ impl Spreading {
             if place.has_socket && !place.is_recalled && !place.deserves_socket(&self.lodgers) {
                 undeserving.push(Move::Link { link, to: place.worker.0.into() });
             }
+            if has_crowd && place.worker == FIRST && place.lately < LIGHT_LATELY {
+                return false;
+            }
             if place.worker != FIRST || may_give && is_steady(link) {
                 workers[usize::from(place.worker.0)].links.push((link, place.lately));
             }
@@ -302,18 +316,22 @@ impl Spreading {
         self.balance.stride = self.crew.first.efforts.longest_stride();
         let moves =
             if self.is_restless { at_random(&workers) } else { self.balance.review(workers, reviews) };
-        for step in undeserving.into_iter().chain(moves) {
+        let mut moved = HashSet::default();
+        let mut plan = Vec::new();
+        for step in moves.into_iter().chain(undeserving) {
             match step {
-                Move::Link { link, to } => {
+                Move::Link { link, to } if moved.insert(link) => {
                     self.recall(link);
-                    self.plan.retain(|it| it.0 != link);
-                    self.plan.extend((to > 0).then_some((link, WorkerId(to as u8))));
+                    plan.extend((to > 0).then_some((link, WorkerId(to as u8))));
                 }
+                Move::Link { .. } => {}
                 Move::Tasks { from, to } => {
                     self.crew.env(WorkerId(from as u8)).desk.relief.store(to as u8 + 1, Relaxed);
                 }
             }
         }
+        self.plan.retain(|it| !moved.contains(&it.0));
+        self.plan.append(&mut plan);
     }
 }
 
