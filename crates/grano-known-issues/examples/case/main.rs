@@ -13,9 +13,11 @@ mod cases {
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
+    pub mod neighbours_share_does_not_follow;
     pub mod old_restore_revives_saved_reference;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
+    pub mod retirement_strands_ward;
     pub mod running_methods_fill_budget;
     pub mod share_does_not_follow;
     pub mod slow_path_backlog;
@@ -36,15 +38,19 @@ fn main() -> Fallible<()> {
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
+        "neighbours_share_does_not_follow" => {
+            finish(virtual_time()?, neighbours_share_does_not_follow::run())
+        }
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())
         }
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
+        "retirement_strands_ward" => finish(virtual_time()?, retirement_strands_ward::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
-        "two_instances_at_once" => finish(real_time()?, two_instances_at_once::run()),
+        "two_instances_at_once" => finish(virtual_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }

@@ -19,8 +19,10 @@ use crate::wait::notify_all;
 use crate::workers::Whole;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
-/// How long a move waits for a silent sender, and for messages that may not be for its tenants at all.
+/// How long a move waits for hand-offs, and for messages that may not be for its tenants at all.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
+/// See [`Scope::is_hurried`].
+const MOMENT: Duration = Duration::from_millis(200);
 const SLICES_PER_POLL: usize = 4;
 const LOG_EVERY: Duration = Duration::from_millis(500);
 const LONGEST_COMMIT: Duration = Duration::from_secs(8);
@@ -130,8 +132,10 @@ impl Drain {
             grace: vat.config.grace,
             has_successor,
             held_from: u64::MAX,
+            is_hurried: false,
             is_closed: false,
             laggards: BTreeSet::new(),
+            unspared: BTreeSet::new(),
             feeders: Default::default(),
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
@@ -238,6 +242,11 @@ impl Drain {
         self.enter(&mut self.vat.clone().lock_all(), Step::Hold);
     }
 
+    /// Whether the rest of the ledger stays here.
+    pub fn is_of_one_tenant(&self) -> bool {
+        self.extent.is_one_tenant()
+    }
+
     /// Whether it is too late to call it off.
     pub fn has_cut(&self) -> bool {
         self.extent.tenure().map_or(self.vat.has_stopped_work(), |tenure| tenure.has_stopped_work())
@@ -322,7 +331,7 @@ impl Drain {
             self.open_senders(state);
         }
         (self.scope(state).since, self.all_listed) = (now, None);
-        self.scope(state).is_closed = false;
+        (self.scope(state).is_hurried, self.scope(state).is_closed) = (false, false);
         self.round = self.vat.rounds.begin();
         tracing::debug!(drain = self.id, ?step, after = ?now - self.first_began, "a stop or a move goes on");
         match step {
@@ -360,6 +369,7 @@ impl Drain {
                 tenants.extend(scope.suppliers.iter().filter(|it| Some(it.1) == tenant).map(|it| Some(it.0)));
             }
         }
+        state.stop_sparing(self.id, seen.into_iter().flatten());
         // A third node's fault can hold a Flush up for a lease.
         let longest = self.scope(state).grace / 3;
         let is_due = |it: &SessionId| {
@@ -437,7 +447,11 @@ impl Drain {
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         self.next_hold = now + LONGEST_HOLD;
-        let has_waited = held >= PATIENCE && self.roll.has_none_from(Standing::Promised);
+        if (MOMENT..PATIENCE).contains(&held) && !self.scope(state).is_hurried {
+            let is_idle = || !self.is_busy(state, PATIENCE, &BTreeSet::new());
+            self.scope(state).is_hurried = self.pauses_followers(state) && is_idle();
+        }
+        let has_waited = self.scope(state).has_held_long(now) && self.roll.has_none_from(Standing::Promised);
         self.scope(state).is_closed |=
             !self.extent.is_stop() && (has_waited || held >= LONGEST_HOLD - PATIENCE);
         let are_queued = state.park_neighbours(&self.extent, &mut self.parked);
@@ -452,7 +466,8 @@ impl Drain {
         let is_working = !behind.is_empty()
             || !following.is_empty()
             || !are_queued
-            || held < LONGEST_HOLD && self.is_busy(state, held, &abandoned);
+            || held < LONGEST_HOLD
+                && (self.is_busy(state, held, &abandoned) || state.wake_unfinished(self.id, &abandoned));
         // Each list costs a round trip, so it is made when the work has ended.
         if is_working {
             self.all_listed = None;
@@ -477,6 +492,11 @@ impl Drain {
         is_up && if self.abandoned.is_some() { self.cut(state) } else { self.enter(state, Step::CatchUp) }
     }
 
+    fn pauses_followers(&self, state: &Whole<'_>) -> bool {
+        let mut tenants = state.peers_of(&self.extent).into_iter().filter_map(|it| state.host.live_peer(it));
+        self.has_successor && tenants.any(|it| it.has_followers.load(SeqCst))
+    }
+
     pub(super) fn has_errands(&self) -> bool {
         self.extent.tenure().map_or_else(|| self.vat.has_errands(), |tenure| tenure.has_errands())
     }
@@ -486,6 +506,9 @@ impl Drain {
         if !self.vat.has_stopped_work() {
             let (scope, behind) = (self.scope(state).clone(), self.owed(state, u32::MAX));
             state.strand_unfinished(&scope, &behind);
+            if self.extent.is_stop() {
+                state.tables_mut().for_each(|it| it.count_unstarted_sends(&scope));
+            }
         }
         state.unpark_callers(&mut self.parked);
         match self.extent.tenure() {
