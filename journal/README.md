@@ -120,6 +120,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A node whose packets fill its machine](full-nodes.md)
 - [A node with a crowd](crowds.md)
 - [A crowd on several cores](crowds-on-workers.md)
+- [A crowd at full size, and its storm](crowd-storms.md)
 - [Pushing a stream's items](pushed-items.md)
 - [One URL for a whole fleet](one-url.md)
 - [A node that is behind answers at once](quick-replies.md)

@@ -2,9 +2,12 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use grano_vat::wire::encode;
 use grano_vat::{Config, SecretKey, Vat};
 
+use super::ms;
 use super::nodes::{Nodes, address};
+use crate::datagram::{Datagram, split};
 use crate::{Address, Socket, Transport};
 
 #[derive(Default)]
@@ -38,6 +41,9 @@ fn handshakes_that_are_answered_elsewhere_open_like_any_other() {
         carry(&mut host.transport, port, sent, &mut answers);
         clients.push((transport, peer, root));
     }
+    host.transport.set_backlogged(true);
+    assert!(host.transport.spare_handshake().is_none(), "live links come first");
+    host.transport.set_backlogged(false);
     let spare: Vec<_> = std::iter::from_fn(|| host.transport.spare_handshake()).collect();
     assert!(spare.len() >= 5, "{}", spare.len());
     for handshake in spare {
@@ -54,4 +60,30 @@ fn handshakes_that_are_answered_elsewhere_open_like_any_other() {
     }
     let totals = host.transport.totals();
     assert_eq!((host.vat.stats().links, totals.connections, totals.handshakes_failed), (15, 15, 0));
+}
+
+#[test]
+fn a_later_outlasts_its_link_but_keeps_a_dialler_from_no_other_address() {
+    let mut nodes = Nodes::new(1);
+    let (contact, start) = (nodes.ends[1].vat.contact(), nodes.ends[0].vat.now());
+    let client = &mut nodes.ends[0];
+    let (first, mut sent) = (client.vat.links().open_link(&contact.key).unwrap(), Sent::default());
+    client.transport.dial(&mut sent, start, first, address(1));
+    let Some((Datagram::Initiation { from, .. }, _)) = split(&sent.0[0].1) else { panic!("it has dialled") };
+    let mut later = encode(&Datagram::Later { to: from, millis: 20_000 });
+    client.transport.receive(&mut sent, start, Address { remote: address(1), local: None }, &mut later);
+    assert_eq!(client.transport.datagrams(first).put_off_until, start + ms(7000));
+
+    client.vat.links().abandon(first, "its lease is over");
+    client.transport.close(&mut sent, start, first);
+    let _root = client.peer.root_of(&contact, contact.key);
+    let second = client.vat.links().open_link(&contact.key).unwrap();
+    let mut dials = |after, to| {
+        let mut sent = Sent::default();
+        client.transport.dial(&mut sent, start + ms(after), second, address(to));
+        (!sent.0.is_empty(), client.transport.datagrams(second).put_off_until - start)
+    };
+    assert_eq!(dials(15_000, 2), (true, ms(0)));
+    assert_eq!(dials(15_000, 1), (false, ms(20_000)));
+    assert_eq!(dials(20_000, 1), (true, ms(20_000)));
 }
