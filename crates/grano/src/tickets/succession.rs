@@ -22,9 +22,11 @@ const ASK_AGAIN: Duration = Duration::from_millis(25);
 /// The hand-over may have failed, and the same node serve again. A search finds that out.
 const LONGEST: Duration = Duration::from_millis(1500);
 
+type Wait = BoxFuture<'static, ()>;
+
 /// By the whole address and the node that is leaving, so that one host cannot hold up another's holders.
 #[derive(Default)]
-pub(super) struct Successions(Mutex<HashMap<(Address, PublicKey), WeakShared<BoxFuture<'static, ()>>>>);
+pub(super) struct Successions(Mutex<HashMap<(Address, PublicKey), WeakShared<Wait>>>);
 
 impl Routes {
     /// Completes when another of the ticket's nodes than `leaving` says that it serves, or has had its time.
@@ -33,7 +35,7 @@ impl Routes {
         peer: &Peer,
         ticket: &Ticket,
         leaving: PublicKey,
-    ) -> Shared<BoxFuture<'static, ()>> {
+    ) -> Shared<Wait> {
         let (mut all, key) = (self.successions.0.lock(), (ticket.address().clone(), leaving));
         all.get(&key).and_then(WeakShared::upgrade).filter(|it| it.peek().is_none()).unwrap_or_else(|| {
             let waiting = self.clone().find_successor(peer.clone(), ticket.clone(), leaving).boxed().shared();
