@@ -61,6 +61,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Saved state is declared](declared-state.md)
 - [Only a synchronous step changes saved state](synchronous-steps.md)
 - [Saved objects: panics, bursts, idling and names](panics-and-bursts.md)
+- [One instance at a time](one-instance-at-a-time.md)
 - [Saved references](saved-references.md)
 - [Posts and alarms](posts.md)
 - [Calls that run once](calls-with-keys.md)
@@ -93,16 +94,21 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A stop counts its work](a-stop-counts-its-work.md)
 - [A host shuts its senders](shutting-senders.md)
 - [References follow a planned move](following.md)
+- [Where a move's pause goes](pauses-of-a-move.md)
+- [Why a reference through a share does not follow yet](following-through-shares.md)
 - [Only a grant's host says whether it is closed](who-judges-a-grant.md)
 - [A restored tenant is served only after a census](asking-the-fleet.md)
 - [Membership heals, and has no master](membership-without-a-master.md)
 - [One view of the fleet, and a rolling restart](one-view-of-the-fleet.md)
+- [Placing tenants with no list of names, and rebalancing by waits](placement.md)
+- [A node in a container](containers.md)
 - [Timing every method for about 1%](timing-methods.md)
 - [Spans, without the OpenTelemetry crates](spans.md)
 - [A stop counts the messages on a promise that breaks](stop-counts-broken-promises.md)
 - [Whom a move refuses](whom-a-move-refuses.md)
 - [A move waits for a lull](a-move-waits-for-a-lull.md)
 - [A move waits for no lull](moving-without-a-lull.md)
+- [A move waits for its direct senders](waiting-for-direct-senders.md)
 - [A keeper delivers for a guest only under a lease, also while it stops](stays-end-with-their-lease.md)
 
 ### Overload and memory
@@ -116,6 +122,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A node whose packets fill its machine](full-nodes.md)
 - [A node with a crowd](crowds.md)
 - [A crowd on several cores](crowds-on-workers.md)
+- [A crowd at full size, and its storm](crowd-storms.md)
 - [Pushing a stream's items](pushed-items.md)
 - [One URL for a whole fleet](one-url.md)
 - [A node that is behind answers at once](quick-replies.md)
@@ -248,6 +255,7 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [Link locks and workers, measured](workers-measured.md)
 - [0.4.0, measured](the-release-measured.md)
 - [The roof of the main job](the-roof.md)
+- [A manual that a newcomer can read](the-manual.md)
 - [What 0.5.0's fixes cost calls and shares](cost-of-the-fixes.md)
 - [The brief's load on a thousand machines](a-thousand-machines.md)
 - [Where the time goes](where-the-time-goes.md)

@@ -1,5 +1,5 @@
 //! A drain's senders on other nodes. It cuts only when each has said that it accepts no more one-way messages, and that
-//! it has sent all that it had accepted. A move goes on without one from whom nothing has come for 4 s.
+//! it has sent all that it had accepted. Only for what comes through her facets or her hand-offs does a move wait just 4 s.
 //!
 //! They are first only asked to answer. So one that is dead is found out before anybody else is refused.
 //!

@@ -19,7 +19,7 @@ use crate::wait::notify_all;
 use crate::workers::Whole;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
-/// How long a move waits for a silent sender, and for messages that may not be for its tenants at all.
+/// How long a move waits for hand-offs, and for messages that may not be for its tenants at all.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 /// See [`Scope::is_hurried`].
 const MOMENT: Duration = Duration::from_millis(200);
@@ -36,7 +36,6 @@ pub struct Drain {
     first_began: Duration,
     /// [`LONGEST_WAIT`], or less if the grace is short.
     pub(super) longest_wait: Duration,
-    is_catching_up: bool,
     /// Its references may follow.
     pub(super) has_successor: bool,
     /// The round with which it last began to catch up.
@@ -134,9 +133,9 @@ impl Drain {
             has_successor,
             held_from: u64::MAX,
             is_hurried: false,
-            is_crowded: false,
             is_closed: false,
             laggards: BTreeSet::new(),
+            unspared: BTreeSet::new(),
             feeders: Default::default(),
             suppliers: BTreeSet::new(),
             warned: BTreeSet::new(),
@@ -152,7 +151,6 @@ impl Drain {
             roll: Roll::new(state.peers_of(&extent), has_successor.then_some(longest_wait), now),
             unaimed: None,
             longest_wait,
-            is_catching_up: true,
             has_successor,
             extent,
             id,
@@ -187,11 +185,6 @@ impl Drain {
     /// Whether it is going through many senders. Its next poll then holds one worker, briefly, and should come soon.
     pub fn is_slicing(&self) -> bool {
         self.outcome.is_none() && self.roll.is_under_way()
-    }
-
-    /// Whether it has yet to hold any call, so that no caller waits for its next poll.
-    pub fn is_catching_up(&self) -> bool {
-        self.is_catching_up
     }
 
     /// Takes as many steps as it can.
@@ -234,7 +227,7 @@ impl Drain {
             };
         }
         if self.outcome.is_none() && now >= self.next_log && tracing::enabled!(tracing::Level::DEBUG) {
-            self.next_log = now + LOG_EVERY/*T*/ / 4/*E*/;
+            self.next_log = now + LOG_EVERY;
             self.log_wait(&mut state);
         }
         drop(state);
@@ -247,6 +240,11 @@ impl Drain {
     /// Goes on to the second step at once, to stage what happens in it.
     pub fn skip_to_hold(&mut self) {
         self.enter(&mut self.vat.clone().lock_all(), Step::Hold);
+    }
+
+    /// Whether the rest of the ledger stays here.
+    pub fn is_of_one_tenant(&self) -> bool {
+        self.extent.is_one_tenant()
     }
 
     /// Whether it is too late to call it off.
@@ -309,7 +307,6 @@ impl Drain {
             behind = self.owed(state, if step == Step::Hold { u32::MAX } else { self.round }).len(),
             senders = self.roll.senders.len(),
             first = ?self.roll.senders.front().map(|it| (it.wait, it.unsent)),
-            /*T*/diag = ?{ let mut v = Vec::new(); for p in state.peers_of(&self.extent) { let r = state.accounts.used(p, grano_proto::Resource::RunningMethods); for t in state.parts_of(p) { let l: Vec<_> = t.mailbox.startable().filter(|it| matches!(it.source, crate::mailbox::Source::Local { .. })).map(|it| it.payload.split_call().map(|it| it.0.to_owned())).take(3).collect(); if step == Step::Hold && (r + t.starting + l.len() > 0 || t.mailbox.awaits_lease) { v.push(format!("{p:?} run{r} st{} {l:?} aside{} len{} lease{} pb{}", t.starting, t.mailbox.aside.len(), t.mailbox.len(), t.mailbox.awaits_lease, t.mailbox.is_putting_back)); } } } (v.len(), v.into_iter().take(6).collect::<Vec<_>>()) },/*E*/
             unaimed,
             gated = self.sends.sessions().count(),
             feeds = self.awaits_feeds(state),
@@ -334,9 +331,8 @@ impl Drain {
             self.open_senders(state);
         }
         (self.scope(state).since, self.all_listed) = (now, None);
-        self.scope(state).is_crowded &= step == Step::Cut;
         (self.scope(state).is_hurried, self.scope(state).is_closed) = (false, false);
-        (self.round, self.is_catching_up) = (self.vat.rounds.begin(), step == Step::CatchUp);
+        self.round = self.vat.rounds.begin();
         tracing::debug!(drain = self.id, ?step, after = ?now - self.first_began, "a stop or a move goes on");
         match step {
             Step::CatchUp => self.list_sends(state),
@@ -373,6 +369,7 @@ impl Drain {
                 tenants.extend(scope.suppliers.iter().filter(|it| Some(it.1) == tenant).map(|it| Some(it.0)));
             }
         }
+        state.stop_sparing(self.id, seen.into_iter().flatten());
         // A third node's fault can hold a Flush up for a lease.
         let longest = self.scope(state).grace / 3;
         let is_due = |it: &SessionId| {
@@ -450,10 +447,10 @@ impl Drain {
     fn hold(&mut self, state: &mut Whole<'_>) -> bool {
         let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
         self.next_hold = now + LONGEST_HOLD;
-        if !self.scope(state).is_crowded && self.holds_a_crowd(state) {
-            self.scope(state).is_crowded = true;
+        if (MOMENT..PATIENCE).contains(&held) && !self.scope(state).is_hurried {
+            let is_idle = || !self.is_busy(state, PATIENCE, &BTreeSet::new());
+            self.scope(state).is_hurried = self.pauses_followers(state) && is_idle();
         }
-        self.scope(state).is_hurried |= self.scope(state).is_crowded && held >= MOMENT;
         let has_waited = self.scope(state).has_held_long(now) && self.roll.has_none_from(Standing::Promised);
         self.scope(state).is_closed |=
             !self.extent.is_stop() && (has_waited || held >= LONGEST_HOLD - PATIENCE);
@@ -469,7 +466,8 @@ impl Drain {
         let is_working = !behind.is_empty()
             || !following.is_empty()
             || !are_queued
-            || held < LONGEST_HOLD && self.is_busy(state, held, &abandoned);
+            || held < LONGEST_HOLD
+                && (self.is_busy(state, held, &abandoned) || state.wake_unfinished(self.id, &abandoned));
         // Each list costs a round trip, so it is made when the work has ended.
         if is_working {
             self.all_listed = None;
@@ -494,6 +492,11 @@ impl Drain {
         is_up && if self.abandoned.is_some() { self.cut(state) } else { self.enter(state, Step::CatchUp) }
     }
 
+    fn pauses_followers(&self, state: &Whole<'_>) -> bool {
+        let mut tenants = state.peers_of(&self.extent).into_iter().filter_map(|it| state.host.live_peer(it));
+        self.has_successor && tenants.any(|it| it.has_followers.load(SeqCst))
+    }
+
     pub(super) fn has_errands(&self) -> bool {
         self.extent.tenure().map_or_else(|| self.vat.has_errands(), |tenure| tenure.has_errands())
     }
@@ -503,6 +506,9 @@ impl Drain {
         if !self.vat.has_stopped_work() {
             let (scope, behind) = (self.scope(state).clone(), self.owed(state, u32::MAX));
             state.strand_unfinished(&scope, &behind);
+            if self.extent.is_stop() {
+                state.tables_mut().for_each(|it| it.count_unstarted_sends(&scope));
+            }
         }
         state.unpark_callers(&mut self.parked);
         match self.extent.tenure() {

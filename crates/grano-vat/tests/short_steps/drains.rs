@@ -1,9 +1,9 @@
 //! A drain's poll holds every worker's lock, so it visits only the tenants and senders that it has news of.
 
-use grano_vat::{Cap, ErrorKind, PEERS_AT_ONCE, Payload, Progress, TICK, Tenure, Time};
+use grano_vat::{Cap, PEERS_AT_ONCE, Payload, Progress, TICK, Tenure};
 
 use crate::doc::keep;
-use crate::net::{GATEWAY, HOST, Net, calls, ready};
+use crate::net::{GATEWAY, HOST, Net};
 use crate::{has_grown, longest_step};
 
 #[test]
@@ -116,30 +116,4 @@ fn tenants_that_are_freed_together_share_the_steps_that_stop_every_worker() {
     net.flow();
     let steps = vat.take_standstills().count;
     assert!((20..40).contains(&steps), "it took {steps} steps");
-}
-
-/// A neighbour who goes on sending would keep the hold from ending, for its whole first second.
-#[test]
-fn a_hold_that_keeps_a_crowd_waiting_soon_refuses_the_neighbours() {
-    for (callers, is_hurried) in [(10, false), (2000, true)] {
-        let mut net = Net::new();
-        let (user, guest, neighbour) = ([net.peer(GATEWAY)], net.peer(HOST), net.peer(HOST));
-        let (vat, tenure) = (net.nodes[HOST].vat.clone(), Tenure::new());
-        tenure.extend(Time::NEVER);
-        guest.keep_for(tenure.clone());
-        let doc = net.ask_each(&user, &guest, "new").remove(0);
-        let root = neighbour.root_of(&vat.contact(), guest.key());
-        let mut drain = vat.begin_move(tenure, &[guest]);
-        drain.skip_to_hold();
-        let mut held = calls(&doc, "ping", callers);
-        net.wait(2 * TICK);
-        root.send(Payload::call("ping")).unwrap();
-        assert_eq!(drain.poll(), Progress::Working);
-        net.flow();
-
-        let refusal = root.send(Payload::call("ping")).err().map(|error| error.kind());
-        assert_eq!(refusal, is_hurried.then_some(ErrorKind::Overloaded));
-        assert_eq!(drain.poll() == Progress::Done, is_hurried);
-        assert!(held.iter_mut().all(|call| ready(call).is_none()), "a call was let in");
-    }
 }

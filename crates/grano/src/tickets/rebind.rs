@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{BoxFuture, Shared};
 use grano_vat::{Cap, Error, ErrorKind, MovedLane, Payload, PublicKey, Result, Time};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -32,17 +33,22 @@ struct Rebinding {
     holder: Peer,
     host: Ticket,
     routes: Arc<Routes>,
+    /// Present if its whole ledger is changing hands.
+    succession: Option<Shared<BoxFuture<'static, ()>>>,
     /// What takes passes at the node that serves the host.
     binder: Mutex<Option<Cap>>,
 }
 
+/// What Moved says: the host's address, and the node that is handing its ledger over, unless it moves alone.
+pub(crate) type Forwarding = (Address, Option<PublicKey>);
+
 /// See [`grano_vat::Follow`].
 pub(super) fn follow(holder: Arc<grano_vat::Peer>, host: PublicKey, address: &[u8], lanes: Vec<MovedLane>) {
-    let Ok(address) = postcard::from_bytes::<Address>(address) else { return };
+    let Ok((address, leaving)) = postcard::from_bytes::<Forwarding>(address) else { return };
     let (routes, host) = (Routes::of(holder.vat()), Ticket::at(address, host, Secret([0; 32])));
-    let rebinding =
-        Rebinding { holder: Peer::from_raw(holder.clone()), host, routes, binder: Mutex::default() };
-    let rebinding = Arc::new(rebinding);
+    let peer = Peer::from_raw(holder.clone());
+    let succession = leaving.map(|leaving| routes.succession(&peer, &host, leaving));
+    let rebinding = Arc::new(Rebinding { holder: peer, host, routes, succession, binder: Mutex::default() });
     for lane in lanes {
         holder.spawn(rebinding.clone().rebind(lane)).detach();
     }
@@ -51,6 +57,9 @@ pub(super) fn follow(holder: Arc<grano_vat::Peer>, host: PublicKey, address: &[u
 impl Rebinding {
     async fn rebind(self: Arc<Self>, lane: MovedLane) {
         let end = self.holder.raw().vat().now() + PATIENCE;
+        if let Some(succession) = self.succession.clone() {
+            succession.await;
+        }
         let _turn = tokio::select! {
             biased;
             () = lane.wanted() => None,
