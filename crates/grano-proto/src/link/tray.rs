@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8};
 
 use grano_wire::{Error, ObjectId, Payload, Ration, Result};
-use parking_lot::Mutex;
+use crate::dep::Mutex;
 
 use crate::host::{Host, Message};
 use crate::ids::{Import, LinkKey, PeerId, SessionId, WorkerId};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_vat::{Cap, Error, ErrorKind, MovedLane, Payload, PublicKey, Result, Time};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::sync::Semaphore;
 
 use super::address::Address;
