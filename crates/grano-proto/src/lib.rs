@@ -25,6 +25,8 @@ mod gatekeeper;
 mod host;
 mod ids;
 mod index;
+#[doc(hidden)]
+pub mod knob;
 pub mod interlude;
 mod lent;
 mod link;

@@ -9,6 +9,7 @@ use grano_wire::{Admission, Queued, Quota};
 
 use crate::config::{FIRST_CREDIT, TICK};
 use crate::ids::{PeerId, SessionId};
+use crate::knob::knob;
 use crate::receipt::Place;
 use crate::shared::load::Demand;
 use crate::slab::{Hasher, Map};
@@ -100,6 +101,10 @@ pub struct Intake {
     /// The quickest echo of late, and of this tick.
     round_trip: Duration,
     quickest: Duration,
+    /// How much longer than that its credit takes to come back as messages.
+    lag: Duration,
+    /// The sum of `waiting` as each message of this tick left, and how many those were.
+    queue_seen: (u64, u32),
     told: Admission,
     /// No sender who has kept to what she was told has sent more.
     most_told: u64,
@@ -130,6 +135,8 @@ impl Intake {
             pace: 0,
             round_trip: LONGEST_PATH,
             quickest: Duration::MAX,
+            lag: Duration::ZERO,
+            queue_seen: (0, 0),
             told: Admission {
                 limit: FIRST_CREDIT.into(),
                 reserve: FIRST_CREDIT / 2,
@@ -233,6 +240,7 @@ impl Intake {
         (part.waiting, part.gone) = (part.waiting - 1, part.gone + 1);
         self.waiting -= u32::from(!part.is_slow());
         self.low_water = self.low_water.min(self.waiting);
+        self.queue_seen = (self.queue_seen.0 + u64::from(self.waiting), self.queue_seen.1 + 1);
     }
 
     /// Whether [`Self::news`] is worth asking for.
@@ -258,13 +266,14 @@ impl Intake {
 
     /// What the link may have waiting here and on its way. While the host keeps up, that lets its pace double.
     fn window(&self) -> u32 {
-        let path = self.path();
+        let path = self.path() + self.lag + Duration::from_millis(knob(2).into());
         if self.is_behind {
             return self.least_floor() + self.work(self.pace.into(), path);
         }
         let pace = u64::from(self.pace).max(self.taken().saturating_sub(self.taken_before));
         let floor = if self.wary_ticks > 0 { self.least_floor() } else { self.floor };
-        floor.saturating_add(self.work(2 * pace, path))
+        let pace = if knob(3) > 0 && self.wary_ticks > 0 { pace * u64::from(knob(3)) / 100 } else { 2 * pace };
+        floor.saturating_add(self.work(pace, path))
     }
 
     /// What to tell the sender, if that is worth a frame. `floor` is the link's part of the pool.
@@ -273,6 +282,7 @@ impl Intake {
         self.most_loose = if self.wary_ticks > 0 || self.has_slow { 0 } else { floor / 16 };
         let (taken, window) = (self.taken(), self.window());
         let (limit, lump) = (taken + u64::from(window), u64::from(window.div_ceil(4)));
+        let lump = if knob(4) > 0 && self.queued.1 > 0 { lump.min(u64::from(16 + self.work(self.pace.into(), Duration::ZERO) / 2)) } else { lump };
         let (is_short, small_lump) = (self.queued.1 > 0, lump.div_ceil(RIDES_IN_LUMP));
         let has_grown = match passage {
             Passage::Alone => limit >= self.told.limit + lump && (is_short || self.arrived >= self.wanted_at),
@@ -303,6 +313,17 @@ impl Intake {
         self.pace = (self.pace + taken) / 2;
         let tight = self.least_floor() + self.work(self.pace.into(), Duration::ZERO);
         self.is_behind = self.low_water > tight / 4;
+        let (sum, count) = std::mem::take(&mut self.queue_seen);
+        let mean = (sum / u64::from(count.max(1))) as f32;
+        if knob(1) > 0 && self.queued.1 > 0 {
+            let change = SHORT_WAIT.as_secs_f32() * (1. - mean / tight as f32);
+            self.lag = Duration::from_secs_f32((self.lag.as_secs_f32() + change).clamp(0., 0.05));
+        } else {
+            self.lag -= self.lag / 32;
+        }
+        if knob(0) > 0 && taken > 1000 {
+            eprint!("{}", format!(" IN taken {taken} wait {} mean {mean} low {} behind {} wary {} slow {} win {} path {:?} lag {:?} queued {}\n", self.waiting, self.low_water, self.is_behind, self.wary_ticks, self.has_slow, self.window(), self.path(), self.lag, self.queued.0.messages * u32::from(self.queued.1 > 0)));
+        }
         let slack = if self.wary_ticks > 0 { self.slack.saturating_sub(taken / 2) } else { self.waiting };
         self.wary_ticks = if self.is_behind { WARY_TICKS } else { self.wary_ticks.saturating_sub(1) };
         if self.is_behind {
@@ -323,7 +344,7 @@ impl Intake {
         let most = self.waiting / 2;
         for part in self.parts.values_mut().filter(|part| !part.is_slow()) {
             part.hog_ticks = if part.waiting > most { part.hog_ticks.saturating_add(1) } else { 0 };
-            if part.hog_ticks >= HOG_TICKS || is_clogged && part.gone < part.before.div_ceil(2) {
+            if knob(5) == 0 && part.hog_ticks >= HOG_TICKS || is_clogged && part.gone < part.before.div_ceil(2) {
                 (part.given, part.first_backlog) = (Some(0), part.waiting);
                 self.waiting -= part.waiting;
             }

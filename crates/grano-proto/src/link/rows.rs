@@ -62,9 +62,24 @@ impl<K: Copy + Eq + Hash, V> Rows<K, V> {
     /// For a key that has no row.
     #[inline]
     pub(crate) fn insert(&mut self, list: &mut List, key: K, value: V) {
+        self.add(list, key, value);
+    }
+
+    #[inline]
+    pub(crate) fn get_or_insert_with<'a>(&mut self, key: K, new: impl FnOnce() -> (&'a mut List, V)) -> &mut V {
+        let slot = self.slot(key).unwrap_or_else(|| {
+            let (list, value) = new();
+            self.add(list, key, value)
+        });
+        &mut self.rows[slot].value
+    }
+
+    #[inline(always)]
+    fn add(&mut self, list: &mut List, key: K, value: V) -> u32 {
         let slot = self.rows.insert(Row { key, hash: self.hash(key), place: Place::default(), value }).slot;
         list.push(&mut self.rows, slot);
         self.index.insert(slot, |slot| self.rows[slot].hash);
+        slot
     }
 
     #[inline]

@@ -270,7 +270,7 @@ impl<H: Host> Link<H> {
             sent: Ring::new(hasher),
             has_heard_all: false,
             order: Order::new(hasher),
-            lanes: Lanes::new(),
+            lanes: Lanes::new(hasher),
             outlet: Outlet::new(),
             lap: Lap::default(),
             uncertified: 0,

@@ -8,9 +8,14 @@ use crate::host::Host;
 use crate::ids::{Lane, SessionSlot};
 use crate::link::lanes::{Queue, Waiter, can_start};
 use crate::link::rounds::{Rounds, lane_turn};
+use crate::link::rows::Rows;
+use crate::list::List;
+use crate::slab::Hasher;
 
 pub struct Lanes<H: Host> {
-    queues: Sorted<Lane, Queue<H>>,
+    queues: Rows<Lane, Queue<H>>,
+    /// Each session's among those, by its slot.
+    lists: Vec<List>,
     /// How many messages and passed references wait in those.
     waiters: usize,
     /// For each session with waiting messages, the lanes that take turns at its credit.
@@ -29,8 +34,8 @@ pub enum Review {
 }
 
 impl<H: Host> Lanes<H> {
-    pub fn new() -> Self {
-        Lanes { queues: Sorted::default(), waiters: 0, rotations: Sorted::default(), upload_window: WINDOW }
+    pub fn new(hasher: &Hasher) -> Self {
+        Lanes { queues: Rows::new(hasher), lists: Vec::new(), waiters: 0, rotations: Sorted::default(), upload_window: WINDOW }
     }
 
     /// How much the host lets one sender have waiting there.
@@ -53,23 +58,34 @@ impl<H: Host> Lanes<H> {
 
     #[inline]
     pub fn get(&self, lane: Lane) -> Option<&Queue<H>> {
-        if self.queues.is_empty() { None } else { self.queues.get(&lane) }
+        if self.queues.len() == 0 { None } else { self.queues.get(lane) }
     }
 
     /// [`Self::review`] must follow.
     pub fn get_or_make(&mut self, lane: Lane, if_new: impl FnOnce()) -> &mut Queue<H> {
-        self.queues.entry(lane).or_insert_with(|| {
+        let lists = &mut self.lists;
+        self.queues.get_or_insert_with(lane, || {
             if_new();
-            Queue::default()
+            let slot = lane.session.0 as usize;
+            lists.resize(lists.len().max(slot + 1), List::default());
+            (&mut lists[slot], Queue::default())
         })
     }
 
     pub fn first_of(&self, s: SessionSlot) -> Option<Lane> {
-        self.queues.range(Lane::of(s)).next().map(|(&lane, _)| lane)
+        self.queues.first(*self.lists.get(s.0 as usize)?)
     }
 
     pub fn remove(&mut self, lane: Lane) {
-        self.queues.remove(&lane);
+        self.queues.remove(lane, |_| &mut self.lists[lane.session.0 as usize]);
+    }
+
+    /// Gives back the room that a backlog took.
+    pub fn trim(&mut self) {
+        self.queues.trim();
+        if self.queues.len() == 0 {
+            self.lists = Vec::new();
+        }
     }
 
     pub fn push(&mut self, lane: Lane, number: u64, waiter: Waiter<H>, if_new: impl FnOnce()) {
@@ -78,21 +94,21 @@ impl<H: Host> Lanes<H> {
     }
 
     pub fn pop(&mut self, lane: Lane) -> Option<Waiter<H>> {
-        self.queues.get_mut(&lane)?.pop().inspect(|_| self.waiters -= 1)
+        self.queues.get_mut(lane)?.pop().inspect(|_| self.waiters -= 1)
     }
 
     /// The first waiter, if that can start. [`Self::review`] must follow.
     pub fn pop_if_able(&mut self, lane: Lane) -> Option<Waiter<H>> {
-        can_start(self.queues.get(&lane)?, self.upload_window).then(|| self.pop(lane))?
+        can_start(self.queues.get(lane)?, self.upload_window).then(|| self.pop(lane))?
     }
 
     pub fn withdraw(&mut self, lane: Lane, number: u64) -> Option<Waiter<H>> {
-        self.queues.get_mut(&lane)?.withdraw(number).inspect(|_| self.waiters -= 1)
+        self.queues.get_mut(lane)?.withdraw(number).inspect(|_| self.waiters -= 1)
     }
 
     /// Gives a lane a turn if it could use one, or drops its queue if that is empty.
     pub fn review(&mut self, lane: Lane) -> Review {
-        let Some(queue) = self.queues.get_mut(&lane).filter(|queue| !queue.has_turn) else {
+        let Some(queue) = self.queues.get_mut(lane).filter(|queue| !queue.has_turn) else {
             return Review::Waiting;
         };
         if can_start(queue, self.upload_window) {
@@ -104,7 +120,7 @@ impl<H: Host> Lanes<H> {
         } else if queue.backlog > 0 || !queue.started.is_empty() {
             Review::Flowing
         } else {
-            self.queues.remove(&lane);
+            self.remove(lane);
             Review::Dropped
         }
     }
@@ -136,9 +152,11 @@ impl<H: Host> Lanes<H> {
         if rotation.is_empty() {
             self.rotations.remove(&session);
         }
-        let queue = self.queues.get_mut(&lane).expect("a lane with a turn has its queue");
+        let queue = self.queues.get_mut(lane).expect("a lane with a turn has its queue");
         queue.has_turn = false;
-        Some((lane, if can_start(queue, self.upload_window) { self.pop(lane) } else { None }))
+        let waiter = if can_start(queue, self.upload_window) { queue.pop() } else { None };
+        self.waiters -= usize::from(waiter.is_some());
+        Some((lane, waiter))
     }
 
     /// A message of this many `bytes` has left its lane.
@@ -146,7 +164,7 @@ impl<H: Host> Lanes<H> {
         let turn = lane_turn(self.in_rotation(lane.session));
         let queue = self
             .queues
-            .get_mut(&lane)
+            .get_mut(lane)
             .filter(|queue| !queue.has_turn && can_start(queue, self.upload_window));
         let keeps_turn = rounds.count(lane.session, bytes, if queue.is_some() { turn } else { 0 });
         if let Some(queue) = queue.filter(|_| keeps_turn) {

@@ -63,8 +63,8 @@ impl<H: Host> Link<H> {
     /// What each session may have outstanding. A fixed window would cap its rate on a long path, so this grows while
     /// the host keeps up, to about three round trips' credit, and falls back within a second when it does not.
     #[cold]
-    fn session_window(&self) -> usize {
-        let ticks = self.intake.path().div_duration_f32(TICK).min(1.);
+    pub(crate) fn session_window(&self) -> usize {
+        let ticks = (self.intake.path() + Duration::from_millis(crate::knob::knob(6).into())).div_duration_f32(TICK).min(1.);
         ((self.log.pace.credited as f32 * ticks) as usize).min(self.lanes.upload_window())
     }
 
