@@ -44,6 +44,8 @@ rules! {
     FlightAllowance,
     /// A session's break is reported only once the other side confirms it.
     ConfirmSessionBreak,
+    /// A link withdraws its clearance before it keeps a queued message from starting.
+    WithdrawClearance,
     /// Frames of a broken session are dropped.
     DropStaleFrames,
     /// Queued messages of a broken session are not delivered.

@@ -64,6 +64,11 @@ impl Replies {
                 && self.unsent.get(&lane).is_some_and(|&unsent| unsent >= LANE_REPLIES)
     }
 
+    /// Whether no lane can have too many.
+    pub fn are_few(&self) -> bool {
+        self.bytes < LANE_REPLIES
+    }
+
     pub fn choke(&mut self, peer: PeerId) {
         self.choked.insert(peer);
     }

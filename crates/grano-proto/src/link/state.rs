@@ -59,6 +59,7 @@ use crate::shared::directory::{MAX_HINTS, usable_hints};
 use crate::shared::room::Crowding;
 use crate::shared::rota::Rest;
 use crate::stats::Stats;
+use crate::steps::clearance::Clearing;
 use crate::tab::Charge;
 
 /// How long an ended link stays for the sake of its goodbye.
@@ -123,6 +124,7 @@ pub(crate) struct Link<H: Host> {
     pub accounts: Lent<Accounts>,
     /// It says which worker owns the link, and has what others have left for that one.
     pub tray: Arc<Tray<H>>,
+    pub clearing: Clearing,
     pub charges: Charges,
     pub totals: Stats,
     /// The time of the node's last tick.
@@ -241,6 +243,7 @@ impl<H: Host> Link<H> {
             host: Lent::AWAY,
             accounts: Lent::AWAY,
             tray,
+            clearing: Clearing::default(),
             charges: Charges::new(account),
             totals: Stats::default(),
             last_tick: now,
@@ -414,6 +417,8 @@ impl<H: Host> Link<H> {
         self.errands.shrink_to(8);
         self.later.shrink_to(8);
         self.order.trim(self.log.acknowledged);
+        self.lanes.trim();
+        self.tray.trim();
         self.questions.trim();
         self.sent.trim();
         self.answers.trim();

@@ -3,11 +3,12 @@
 //! Whoever comes to the link takes these steps before his own. So one that has been left is as good as taken, for all
 //! that is done afterwards: a later message stays behind it, and a certificate's barrier covers it.
 
+use std::mem::{replace, take};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8};
 
-use grano_wire::{Error, ObjectId, Payload, Ration, Result};
-use parking_lot::Mutex;
+use grano_wire::{Error, ObjectId, Payload, Ration, Result, Time};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::host::{Host, Message};
 use crate::ids::{Import, LinkKey, PeerId, SessionId, WorkerId};
@@ -34,6 +35,8 @@ pub enum Left<H: Host> {
         result: Result<Payload<H::Cap>>,
     },
     Start(Receipt),
+    /// The rest of a start that has its [`Note`].
+    NotedStart(Receipt),
     EndStart(Start),
     Refuse(Receipt, Option<Error>),
     /// A message to this peer could not be cleared while the link was busy.
@@ -44,8 +47,34 @@ pub enum Left<H: Host> {
     Errand(Errand<H>),
 }
 
+impl<H: Host> Left<H> {
+    /// Whether later messages of its session must wait until their sender has heard of it.
+    #[inline]
+    fn refuses_call(&self) -> bool {
+        match self {
+            Left::Answer { result: Err(error), .. } => error.is_refusal(),
+            Left::Refuse(receipt, Some(error)) => receipt.is_call && error.is_refusal(),
+            _ => false,
+        }
+    }
+}
+
+/// A link's word that its plain messages from number `first` on may start. See [`clearance`](crate::steps::clearance).
+#[derive(Clone, Copy)]
+pub struct Clearance {
+    pub link: LinkKey,
+    pub first: u64,
+    pub until: Time,
+}
+
+/// What a link must know of a start under its clearance, before it says that a message has not started.
+pub enum Note {
+    Call(u64),
+    Send(SessionId),
+}
+
 /// Room for so many is kept, so that it need not grow again for each of its owner's turns.
-const SPARE_STEPS: usize = 32;
+const SPARE_STEPS: usize = 2048;
 
 /// It belongs to a slot, so it may have steps for a link that has gone.
 pub struct Tray<H: Host> {
@@ -58,14 +87,52 @@ pub struct Tray<H: Host> {
 }
 
 struct Contents<H: Host> {
-    steps: Vec<(LinkKey, Left<H>)>,
+    left: Steps<H>,
     bytes: usize,
+    clearance: Option<Clearance>,
+    /// The room that `left` gets next.
+    spare: Steps<H>,
+}
+
+pub struct Steps<H: Host> {
+    pub notes: Vec<Note>,
+    steps: Vec<(LinkKey, Left<H>)>,
+}
+
+impl<H: Host> Default for Steps<H> {
+    fn default() -> Self {
+        Steps { notes: Vec::new(), steps: Vec::new() }
+    }
+}
+
+/// A message's hold on its link's clearance.
+pub struct Cleared<'a, H: Host> {
+    tray: &'a Tray<H>,
+    contents: MutexGuard<'a, Contents<H>>,
+    link: LinkKey,
+    pub until: Time,
+}
+
+impl<H: Host> Cleared<'_, H> {
+    #[inline]
+    pub fn note(&mut self, note: Note) {
+        self.contents.left.notes.push(note);
+        self.tray.mark_filled();
+    }
+
+    /// Returns whether it is the first step.
+    #[inline]
+    pub fn put(&mut self, step: Left<H>) -> bool {
+        self.contents.left.steps.push((self.link, step));
+        self.contents.left.steps.len() == 1
+    }
 }
 
 impl<H: Host> Tray<H> {
     pub fn new() -> Self {
         let (owner, has_any, is_stuck) = Default::default();
-        Tray { owner, has_any, is_stuck, contents: Mutex::new(Contents { steps: Vec::new(), bytes: 0 }) }
+        let contents = Contents { left: Steps::default(), bytes: 0, clearance: None, spare: Steps::default() };
+        Tray { owner, has_any, is_stuck, contents: Mutex::new(contents) }
     }
 
     /// The worker whose transport carries the link.
@@ -100,24 +167,67 @@ impl<H: Host> Tray<H> {
             return Err(value);
         }
         contents.bytes += bytes;
-        contents.steps.push((link, make(value)));
-        let is_first = contents.steps.len() == 1;
-        if is_first {
-            self.has_any.store(true, Release);
-        }
-        Ok(is_first)
+        let step = make(value);
+        contents.clearance.take_if(|_| step.refuses_call());
+        contents.left.steps.push((link, step));
+        self.mark_filled();
+        Ok(contents.left.steps.len() == 1)
     }
 
-    /// Has `take` take each step, in order. Only the holder of the link's lock may.
-    pub fn empty(&self, mut take: impl FnMut(LinkKey, Left<H>)) {
-        let empty = Contents { steps: Vec::new(), bytes: 0 };
-        let Contents { mut steps, .. } = std::mem::replace(&mut *self.contents.lock(), empty);
-        steps.drain(..).for_each(|(link, step)| take(link, step));
+    /// Call it under the lock of the contents.
+    #[inline]
+    fn mark_filled(&self) {
+        if !self.has_any.load(Relaxed) {
+            self.has_any.store(true, Release);
+        }
+    }
+
+    /// Present if the clearance covers this plain message. It cannot be withdrawn until that is dropped.
+    #[inline]
+    pub fn cleared(&self, receipt: &Receipt, now: Time) -> Option<Cleared<'_, H>> {
+        let contents = self.contents.lock();
+        let Clearance { link, first, until } = contents.clearance?;
+        let is_covered = link == receipt.session.link && receipt.number >= first && now < until;
+        is_covered.then(|| Cleared { tray: self, contents, link, until })
+    }
+
+    /// One that stands already is only made to last longer. Only the holder of the link's lock may call this, or any
+    /// of the following.
+    pub fn give(&self, new: Clearance) {
+        self.contents.lock().clearance.get_or_insert(new).until = new.until;
+    }
+
+    /// Returns the notes of all the starts that the link does not know of.
+    #[cold]
+    pub fn withdraw(&self) -> Vec<Note> {
+        let mut contents = self.contents.lock();
+        contents.clearance = None;
+        take(&mut contents.left.notes)
+    }
+
+    /// [`Self::take_each`] must follow.
+    pub fn pick_up(&self) -> Steps<H> {
+        let contents = &mut *self.contents.lock();
+        contents.bytes = 0;
+        replace(&mut contents.left, take(&mut contents.spare))
+    }
+
+    /// Has `take` take each step, in order.
+    pub fn take_each(&self, mut all: Steps<H>, mut take: impl FnMut(LinkKey, Left<H>)) {
+        all.steps.drain(..).for_each(|(link, step)| take(link, step));
+        all.notes.clear();
+        all.steps.shrink_to(SPARE_STEPS);
         self.is_stuck.store(false, Relaxed);
         let mut contents = self.contents.lock();
-        if contents.steps.is_empty() && steps.capacity() <= SPARE_STEPS {
-            contents.steps = steps;
-        }
-        self.has_any.store(!contents.steps.is_empty(), Release);
+        contents.spare = all;
+        self.has_any.store(!(contents.left.steps.is_empty() && contents.left.notes.is_empty()), Release);
+    }
+
+    /// Gives back the room that a burst took.
+    pub fn trim(&self) {
+        let mut contents = self.contents.lock();
+        contents.spare = Steps::default();
+        contents.left.steps.shrink_to_fit();
+        contents.left.notes.shrink_to_fit();
     }
 }

@@ -144,7 +144,8 @@ impl<H: Host> Endpoint<H> {
             loan.link.empty_tray();
         } else {
             let (host, accounts, errands) = (&mut *self.host, &mut self.accounts, &mut self.errands);
-            self.links.tray(key).empty(|_, step| abandon(step, host, accounts, errands));
+            let tray = self.links.tray(key);
+            tray.take_each(tray.pick_up(), |_, step| abandon(step, host, accounts, errands));
         }
         let dismantled =
             take_leavings(&mut slot, &mut self.agenda, &mut self.errands, || self.host.wake(self.worker));
@@ -161,7 +162,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     #[inline(always)]
-    fn pass_interlude(&self) {
+    pub(super) fn pass_interlude(&self) {
         Interlude::BeforeLink.pass_if(|| !self.links.meeting.is_locked());
     }
 

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use grano_wire::{ExportId, Payload, Result};
+use grano_wire::{ExportId, Payload, Result, Time};
 
 use crate::accounts::Resource;
 use crate::duty::Stake;
@@ -13,8 +13,11 @@ use crate::host::{Host, Message};
 use crate::ids::{Import, LinkKey, PeerId, SessionId, WorkerId};
 use crate::link::errands::Errand;
 use crate::link::lanes::INLINE_BYTES;
-use crate::link::tray::Left;
+use crate::link::tray::{Cleared, Left, Note};
 use crate::node::endpoint::Endpoint;
+use crate::permit::Permit;
+use crate::receipt::Receipt;
+use crate::rules::mark;
 use crate::spin;
 use crate::steps::left::abandon;
 
@@ -57,13 +60,49 @@ impl<H: Host> Endpoint<H> {
         value: T,
         make: impl FnOnce(T) -> Left<H>,
     ) -> Result<(), T> {
-        let tray = self.links.tray(key);
-        if tray.put((key, bytes), wanted, value, make)? {
-            let owner = tray.owner();
-            self.node.trays[owner.0.into()].push(key);
-            self.host.wake(owner);
+        if self.links.tray(key).put((key, bytes), wanted, value, make)? {
+            self.call_owner(key);
         }
         Ok(())
+    }
+
+    /// For the first step in a tray.
+    fn call_owner(&mut self, key: LinkKey) {
+        let owner = self.links.tray(key).owner();
+        self.node.trays[owner.0.into()].push(key);
+        self.host.wake(owner);
+    }
+
+    /// Like [`Self::clear`], but only for a message that its link has [cleared in advance](crate::steps::clearance).
+    ///
+    /// A call must be one that its method answers in its turn, since nothing here slows those that answer late.
+    pub fn clear_from_afar(&mut self, receipt: &Receipt, now: Time) -> bool {
+        let Some(mut cleared) = self.cleared(receipt, now) else { return false };
+        if receipt.is_call {
+            cleared.note(Note::Call(receipt.number));
+        }
+        true
+    }
+
+    /// The same for [`Self::start_if_clear`].
+    pub fn start_from_afar(&mut self, receipt: &Receipt, now: Time) -> Option<Permit> {
+        let mut cleared = self.cleared(receipt, now)?;
+        mark("a message started under its link's clearance");
+        cleared.note(if receipt.is_call { Note::Call(receipt.number) } else { Note::Send(receipt.session) });
+        let is_first = cleared.put(Left::NotedStart(Receipt { options: None, ..*receipt }));
+        let permit = self.node.disturbances.permit(cleared.until);
+        drop(cleared);
+        if is_first {
+            self.call_owner(receipt.session.link);
+        }
+        Some(permit)
+    }
+
+    #[inline]
+    fn cleared(&self, receipt: &Receipt, now: Time) -> Option<Cleared<'_, H>> {
+        (self.is_anothers(receipt.session.link) && receipt.is_plain() && !receipt.is_late(now) && crate::knob::knob(7) == 0).then_some(())?;
+        self.pass_interlude();
+        self.links.tray(receipt.session.link).cleared(receipt, now)
     }
 
     /// For a step that takes no room.

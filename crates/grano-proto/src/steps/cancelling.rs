@@ -103,6 +103,9 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn on_cancel(&mut self, question: u64) {
+        if self.answers.get(question).is_some_and(|it| matches!(it.progress, Progress::Queued)) {
+            self.withdraw_clearance();
+        }
         let Some(answer) = self.answers.get_mut(question).filter(|it| it.object.is_some()) else {
             return;
         };

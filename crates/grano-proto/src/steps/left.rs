@@ -16,7 +16,11 @@ use crate::rules::{Rule, mark};
 
 impl<H: Host> Link<H> {
     pub(crate) fn empty_tray(&mut self) {
-        self.tray.clone().empty(|key, step| {
+        let tray = self.tray.clone();
+        let mut steps = tray.pick_up();
+        // A step may withdraw the clearance, and must then find every start noted.
+        steps.notes.drain(..).for_each(|note| self.take_note(note));
+        tray.take_each(steps, |key, step| {
             if key == self.id.key {
                 self.take_left(step);
                 self.end_step();
@@ -35,6 +39,7 @@ impl<H: Host> Link<H> {
             }
             Left::Answer { session, question, result } => self.answer(session, question, result),
             Left::Start(receipt) => self.start_turn(&receipt),
+            Left::NotedStart(receipt) => self.begin_start(&receipt),
             Left::EndStart(start) => self.end_start(start),
             Left::Refuse(receipt, error) => self.refuse(&receipt, error),
             Left::Resume(peer) => self.host.resume(peer),
@@ -98,7 +103,7 @@ pub(crate) fn abandon<H: Host>(
             accounts.sub(sender, Resource::WaitingBytes, message.payload.cost());
             fail(message, link_ended(), host);
         }
-        Left::Start(receipt) | Left::Refuse(receipt, _) => {
+        Left::Start(receipt) | Left::NotedStart(receipt) | Left::Refuse(receipt, _) => {
             accounts.sub(receipt.peer, Resource::InboxBytes, receipt.cost as usize)
         }
         Left::Resume(peer) => host.resume(peer),

@@ -22,6 +22,7 @@ pub mod cancelling;
 mod certified;
 mod choking;
 mod chores;
+pub(crate) mod clearance;
 mod credit;
 pub mod crossing;
 mod cut_export;

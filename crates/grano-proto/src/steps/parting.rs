@@ -91,7 +91,8 @@ impl<H: Host> Link<H> {
         (self.id.life, self.terms) = (self.id.life + 1, None);
         self.idleness.end_proposal();
         self.cadence.take_prompted(u64::MAX);
-        self.node.disturbances.add();
+        self.disturb();
+        self.clearing = Default::default();
         self.lease = Lease::new(self.host.now(), self.node.config.lease);
         self.meeting = Meeting::default();
         (self.mandates, self.far_forwards, self.words, self.has_heard_all) = Default::default();

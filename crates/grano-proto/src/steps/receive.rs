@@ -2,6 +2,7 @@
 
 use std::mem::MaybeUninit;
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering::Relaxed;
 
 use grano_wire::{
     Batch, Body, Descriptor, Frame, MAX_MESSAGE, MAX_WEIGHT, Malformed, Packet, Record, Result, Target, Time,
@@ -149,6 +150,9 @@ impl<H: Host> Link<H> {
         }
         self.go_on_leaving();
         self.charge_link();
+        if self.node.has_several_workers.load(Relaxed) {
+            self.review_clearance();
+        }
         Ok(())
     }
 

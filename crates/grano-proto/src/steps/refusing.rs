@@ -96,6 +96,7 @@ impl<H: Host> Link<H> {
         let place = self.write(&Frame::Fail { question, fault: error.into() }, false, Some(urgency));
         // A caller knows of its own cancellations and deadlines. Any other error ends the reference, or leaves no gap.
         if error.is_refusal() {
+            self.withdraw_clearance();
             self.refusals.add(place.batch(), parties, question);
         }
     }

@@ -57,6 +57,7 @@ impl<H: Host> Link<H> {
     }
 
     fn fail_answers(&mut self, s: SessionSlot) {
+        self.withdraw_clearance();
         let parties = self.sessions[s].parties;
         // The session goes on, so nothing keeps their forwards from starting.
         let has_forwards = self.mandates.of(self.sessions.id(s)).next().is_some();

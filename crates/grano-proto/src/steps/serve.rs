@@ -221,8 +221,10 @@ impl<H: Host> Link<H> {
         session.unstarted += 1;
         session.has_had_send |= stake.is_one_way();
         if let Some(party) = call.options.behalf.party() {
+            self.withdraw_clearance();
             self.relayed.count(party, cost as isize);
         }
+        self.clearing.highest = self.clearing.highest.max(call.number);
         self.draining.add(stake);
         self.count_notice(call.options.guard, |it| it.waiting += 1);
         self.accounts.add(peer, Resource::InboxBytes, cost);
@@ -395,7 +397,7 @@ impl<H: Host> Link<H> {
         self.permit(receipt).unwrap_or_default()
     }
 
-    /// For as long as it holds, [`Self::still_delivers`] would say yes. Whatever changes that must add a disturbance.
+    /// For as long as it holds, [`Self::still_delivers`] would say yes. Whatever changes that must [disturb](Self::disturb).
     #[inline]
     fn permit(&self, receipt: &Receipt) -> Option<Permit> {
         let s = self.sessions.live(receipt.session)?;
@@ -519,6 +521,7 @@ impl<H: Host> Link<H> {
                 Some(answer),
             ),
         }
+        self.withdraw_clearance_if_choked();
     }
 
     /// Writes a reply, as soon as other links have certified its references.

@@ -100,7 +100,7 @@ impl<H: Host> Link<H> {
         self.stop_awaiting_flushed(s);
         self.stop_asking(s);
         self.end_suspension(s);
-        self.node.disturbances.add();
+        self.disturb();
         self.sessions[s].state = State::Breaking(error);
         self.sessions.note_ended(s);
         self.begin_winding_down(s);
@@ -303,7 +303,7 @@ impl<H: Host> Link<H> {
         let fence =
             self.terms.filter(|_| Rule::Fence.holds()).map_or(Time(0), |it| self.lease.fence(it.lease));
         let (error, unmarked) = (Error::not_delivered(why), self.sessions.unname_all(&self.node.hasher));
-        self.node.disturbances.add();
+        self.disturb();
         self.ending = Some(Ending {
             error,
             farewell: Farewell::Reason,

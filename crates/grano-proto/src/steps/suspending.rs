@@ -44,7 +44,7 @@ impl<H: Host> Link<H> {
             self.go_on_after_refusals();
         } else if !self.is_suspended(s) {
             self.sessions.hold(s);
-            self.node.disturbances.add();
+            self.disturb();
             self.suspensions.insert(
                 s,
                 Suspension {

@@ -53,8 +53,14 @@ impl Delivery {
 
 /// Another node's message is started on its link in the same step.
 #[inline(always)]
-fn ask_link(state: &mut State, source: &Source, now: Time, activity: Activity) -> Option<Permit> {
-    match source {
+fn ask_link(state: &mut State, delivery: &Delivery, now: Time, activity: Activity) -> Option<Permit> {
+    match &delivery.source {
+        Source::Remote(_, receipt)
+            if delivery.may_start_from_afar(state)
+                && let Some(permit) = state.start_from_afar(receipt, now) =>
+        {
+            Some(permit)
+        }
         Source::Remote(_, receipt) => state.start_if_clear(receipt, now, activity),
         Source::Local { .. } => Some(Permit::default()),
     }
@@ -81,7 +87,7 @@ pub(crate) fn clear_if_plain(
         // An assignment would copy it twice, for the sake of dropping nothing.
         std::mem::forget(std::mem::replace(next, mailbox.pop_queue()));
         let delivery = next.as_ref()?;
-        if let Some(permit) = ask_link(state, &delivery.source, now, activity) {
+        if let Some(permit) = ask_link(state, delivery, now, activity) {
             if is_last && state.host.tenant(peer).mailbox.queue.is_empty() {
                 state.host.keep_spare(peer);
             }

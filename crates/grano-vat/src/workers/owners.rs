@@ -11,7 +11,8 @@ use grano_wire::{Error, Result};
 use crate::call::Payload;
 use crate::call::send::Outgoing;
 use crate::cap::{Cap, Kind, Session};
-use crate::vat::{Links, Vat};
+use crate::mailbox::{Delivery, Source};
+use crate::vat::{Links, State, Vat};
 
 impl Links<'_> {
     /// Call it before a step on the session's link.
@@ -107,6 +108,23 @@ impl Session {
     /// A new object has its host as soon as it has been sent.
     fn adopt(&self, payload: &Payload) {
         payload.caps.iter().filter_map(|cap| cap.end().object()).for_each(|it| _ = it.adopt(&self.local));
+    }
+}
+
+impl Delivery {
+    /// Whether its link is another worker's, and need not see it start: it leaves no answer for later.
+    #[inline(always)]
+    pub(crate) fn may_start_from_afar(&self, state: &State) -> bool {
+        matches!(&self.source, Source::Remote(_, receipt) if state.other_owner_of(receipt.session).is_some()
+            && (!receipt.is_call || self.is_answered_in_turn() == Some(true)))
+    }
+
+    #[inline(never)]
+    fn is_answered_in_turn(&self) -> Option<bool> {
+        let servant = self.object().servant.try_read()?;
+        let servant = servant.as_deref().filter(|it| it.answers_in_turn())?;
+        let method = servant.method(self.payload.split_call()?.0)?;
+        Some(!method.is_async && !servant.answers_later(method.index))
     }
 }
 
