@@ -8,7 +8,7 @@ use grano_vat::rules::{self, Rule};
 const SEEDS: u64 = 50_000;
 
 /// Random worlds seldom or never need these. `tests/threads` stages a race for each, and takes it out there.
-const STAGED: [Rule; 22] = [
+const STAGED: [Rule; 23] = [
     // Random worlds do, but some then wait for an object that a held-up thread is in.
     Rule::ClaimObjects,
     Rule::LastCheck,
@@ -21,10 +21,11 @@ const STAGED: [Rule; 22] = [
     Rule::RemovalAwaitsTurns,
     Rule::NeighboursGoOn,
     Rule::UndecidedIsInexact,
-    // These three are in grano-vat's `tests/threads/owners.rs`. `GRANO_REMOVE_RULE` takes one out there.
+    // These four are in grano-vat's `tests/threads/owners.rs`. `GRANO_REMOVE_RULE` takes one out there.
     Rule::EmptyTrayFirst,
     Rule::ShutEmptiesTray,
     Rule::SettleBehindTray,
+    Rule::WithdrawClearance,
     // These two are in `tests/races`.
     Rule::GoodbyeAwaitsWords,
     Rule::ReplyFollowsLoss,

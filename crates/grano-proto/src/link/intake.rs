@@ -16,6 +16,8 @@ use crate::slab::{Hasher, Map};
 
 /// A host that is behind keeps this much work waiting, so that it does not idle while credit travels.
 const SHORT_WAIT: Duration = Duration::from_millis(5);
+/// Credit is given for the time that echoes take beyond the round trip, up to this. More would be the host's own queue.
+const LONGEST_LAG: Duration = Duration::from_millis(15);
 /// A longer round trip is not made up for.
 const LONGEST_PATH: Duration = Duration::from_secs(1);
 /// A link keeps to a small part of the pool for this many ticks after its host was behind, or all that waits at its
@@ -101,8 +103,12 @@ pub struct Intake {
     /// The quickest echo of late, and of this tick.
     round_trip: Duration,
     quickest: Duration,
-    /// How much longer than that its credit takes to come back as messages.
+    /// How much longer than that an echo usually takes, since loaded nodes read and send in long steps.
     lag: Duration,
+    /// The most that `pace` has been lately.
+    best_pace: u32,
+    /// The window at the last tick, less the queue that stood throughout that.
+    trimmed: u32,
     /// The sum of `waiting` as each message of this tick left, and how many those were.
     queue_seen: (u64, u32),
     told: Admission,
@@ -136,6 +142,8 @@ impl Intake {
             round_trip: LONGEST_PATH,
             quickest: Duration::MAX,
             lag: Duration::ZERO,
+            best_pace: 0,
+            trimmed: 0,
             queue_seen: (0, 0),
             told: Admission {
                 limit: FIRST_CREDIT.into(),
@@ -154,7 +162,7 @@ impl Intake {
     /// Whether a tick would change nothing.
     pub fn is_at_rest(&self) -> bool {
         self.arrived == self.taken_before
-            && self.pace == 0
+            && self.best_pace == 0
             && self.parts.is_empty()
             && self.queued.1 == 0
             && self.wary_ticks == 0
@@ -174,6 +182,7 @@ impl Intake {
     #[inline]
     pub fn note_echo(&mut self, age: Duration) {
         self.quickest = self.quickest.min(age);
+        self.lag = (self.lag * 7 + age.saturating_sub(self.path()).min(LONGEST_LAG)) / 8;
     }
 
     /// Call it every tick. A path may get longer, but the host's own queue must not pass for that.
@@ -266,14 +275,14 @@ impl Intake {
 
     /// What the link may have waiting here and on its way. While the host keeps up, that lets its pace double.
     fn window(&self) -> u32 {
-        let path = self.path() + self.lag + Duration::from_millis(knob(2).into());
+        let path = self.path();
         if self.is_behind {
-            return self.least_floor() + self.work(self.pace.into(), path);
+            return (self.least_floor() + self.work(self.pace.into(), path)).max(if knob(2) > 0 { 0 } else { self.trimmed });
         }
         let pace = u64::from(self.pace).max(self.taken().saturating_sub(self.taken_before));
         let floor = if self.wary_ticks > 0 { self.least_floor() } else { self.floor };
-        let pace = if knob(3) > 0 && self.wary_ticks > 0 { pace * u64::from(knob(3)) / 100 } else { 2 * pace };
-        floor.saturating_add(self.work(pace, path))
+        let best = u64::from(self.best_pace) * u64::from(if knob(3) > 0 { knob(3) } else { 150 }) / 100;
+        floor.saturating_add(self.work((2 * pace).max(best), path + if knob(1) > 0 { Duration::ZERO } else { self.lag }))
     }
 
     /// What to tell the sender, if that is worth a frame. `floor` is the link's part of the pool.
@@ -282,7 +291,7 @@ impl Intake {
         self.most_loose = if self.wary_ticks > 0 || self.has_slow { 0 } else { floor / 16 };
         let (taken, window) = (self.taken(), self.window());
         let (limit, lump) = (taken + u64::from(window), u64::from(window.div_ceil(4)));
-        let lump = if knob(4) > 0 && self.queued.1 > 0 { lump.min(u64::from(16 + self.work(self.pace.into(), Duration::ZERO) / 2)) } else { lump };
+        let lump = if knob(4) == 0 && self.queued.1 > 0 { lump.min(u64::from(16 + self.work(self.pace.into(), Duration::ZERO) / 2)) } else { lump };
         let (is_short, small_lump) = (self.queued.1 > 0, lump.div_ceil(RIDES_IN_LUMP));
         let has_grown = match passage {
             Passage::Alone => limit >= self.told.limit + lump && (is_short || self.arrived >= self.wanted_at),
@@ -310,17 +319,13 @@ impl Intake {
     /// of credit.
     pub fn tick(&mut self, quotas: &mut Vec<(SessionId, Option<Quota>)>) -> Option<Demand> {
         let taken = self.taken().saturating_sub(self.taken_before).min(u32::MAX as u64 / 64) as u32;
+        self.trimmed = self.window().saturating_sub(self.low_water);
         self.pace = (self.pace + taken) / 2;
+        self.best_pace = self.pace.max(self.best_pace - self.best_pace.div_ceil(8));
         let tight = self.least_floor() + self.work(self.pace.into(), Duration::ZERO);
         self.is_behind = self.low_water > tight / 4;
         let (sum, count) = std::mem::take(&mut self.queue_seen);
         let mean = (sum / u64::from(count.max(1))) as f32;
-        if knob(1) > 0 && self.queued.1 > 0 {
-            let change = SHORT_WAIT.as_secs_f32() * (1. - mean / tight as f32);
-            self.lag = Duration::from_secs_f32((self.lag.as_secs_f32() + change).clamp(0., 0.05));
-        } else {
-            self.lag -= self.lag / 32;
-        }
         if knob(0) > 0 && taken > 1000 {
             eprint!("{}", format!(" IN taken {taken} wait {} mean {mean} low {} behind {} wary {} slow {} win {} path {:?} lag {:?} queued {}\n", self.waiting, self.low_water, self.is_behind, self.wary_ticks, self.has_slow, self.window(), self.path(), self.lag, self.queued.0.messages * u32::from(self.queued.1 > 0)));
         }

@@ -75,7 +75,7 @@ impl<H: Host> Endpoint<H> {
 
     /// Like [`Self::clear`], but only for a message that its link has [cleared in advance](crate::steps::clearance).
     ///
-    /// A call must be one that its method answers in its turn, since nothing here slows those that answer late.
+    /// Nothing here [slows](crate::session::running) calls that a busy peer answers late, so it must not be one of those.
     pub fn clear_from_afar(&mut self, receipt: &Receipt, now: Time) -> bool {
         let Some(mut cleared) = self.cleared(receipt, now) else { return false };
         if receipt.is_call {

@@ -64,7 +64,7 @@ impl<H: Host> Link<H> {
     /// the host keeps up, to about three round trips' credit, and falls back within a second when it does not.
     #[cold]
     pub(crate) fn session_window(&self) -> usize {
-        let ticks = (self.intake.path() + Duration::from_millis(crate::knob::knob(6).into())).div_duration_f32(TICK).min(1.);
+        let ticks = (self.intake.path() + Duration::from_millis(if crate::knob::knob(6) > 0 { crate::knob::knob(6).into() } else { 25 })).div_duration_f32(TICK).min(1.);
         ((self.log.pace.credited as f32 * ticks) as usize).min(self.lanes.upload_window())
     }
 

@@ -4,6 +4,7 @@ pub(crate) mod backlogs;
 mod delivery;
 pub(crate) mod handed;
 pub(crate) mod parking;
+mod patience;
 pub(crate) mod plain;
 pub(crate) mod queue;
 mod sidings;

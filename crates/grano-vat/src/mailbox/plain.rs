@@ -5,7 +5,6 @@
 use grano_proto::{Activity, PeerId, Permit, Verdict};
 use grano_wire::Time;
 
-use super::queue::MOMENT;
 use super::{Delivery, Mailbox, Source};
 use crate::cap::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::gate::Entered;
@@ -56,7 +55,7 @@ impl Delivery {
 fn ask_link(state: &mut State, delivery: &Delivery, now: Time, activity: Activity) -> Option<Permit> {
     match &delivery.source {
         Source::Remote(_, receipt)
-            if delivery.may_start_from_afar(state)
+            if delivery.may_start_from_afar(state, activity)
                 && let Some(permit) = state.start_from_afar(receipt, now) =>
         {
             Some(permit)
@@ -79,7 +78,7 @@ pub(crate) fn clear_if_plain(
     let (activity, mailbox) = (tenant.activity(), &mut tenant.mailbox);
     let first = mailbox.queue.front().filter(|_| !is_draining && mailbox.is_plain())?;
     let is_last = mailbox.queue.len() == 1;
-    if !is_last && awake >= first.arrived + MOMENT || first.object().has(BUSY | PAUSED | READ | BACKLOGGED) {
+    if mailbox.patience.has_run_out(first.arrived, awake, mailbox.queue.len()) || first.object().has(BUSY | PAUSED | READ | BACKLOGGED) {
         return None;
     }
     let entered = Entered::new(first.target.gates());

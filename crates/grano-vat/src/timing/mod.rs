@@ -109,6 +109,7 @@ impl Tables {
         let (ran, is_long) = (ended - began, ended.0 >= began.0 + LONG);
         let weight = if is_long { 1 } else { self.timing.sampler.take(ended) };
         let waited = self.awake.saturating_sub(arrived + ran);
+        self.tenant(peer).mailbox.patience.note_turn(ran);
         let turn = Hold { named, peer, object: Some(object), began, ended };
         if let Some(named) = named {
             let row = self.timing.row(named);

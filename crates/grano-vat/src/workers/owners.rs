@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use grano_proto::rules::Rule;
-use grano_proto::{Import, SessionId};
+use grano_proto::{Activity, Import, SessionId};
 use grano_wire::{Error, Result};
 
 use crate::call::Payload;
@@ -112,11 +112,11 @@ impl Session {
 }
 
 impl Delivery {
-    /// Whether its link is another worker's, and need not see it start: it leaves no answer for later.
+    /// Whether its link is another worker's, and need not see it start: a link only slows calls that a busy peer answers late.
     #[inline(always)]
-    pub(crate) fn may_start_from_afar(&self, state: &State) -> bool {
+    pub(crate) fn may_start_from_afar(&self, state: &State, peer: Activity) -> bool {
         matches!(&self.source, Source::Remote(_, receipt) if state.other_owner_of(receipt.session).is_some()
-            && (!receipt.is_call || self.is_answered_in_turn() == Some(true)))
+            && (!receipt.is_call || matches!(peer, Activity::Idle) || self.is_answered_in_turn() == Some(true)))
     }
 
     #[inline(never)]

@@ -1,5 +1,7 @@
 //! A node with two workers, each of which owns one link. Neither may wait for the other.
 
+mod clearance;
+
 use std::cell::RefCell;
 use std::thread::spawn;
 
@@ -39,9 +41,12 @@ struct Star {
 #[derive(Clone, Default)]
 struct Log(Arc<Mutex<Vec<u64>>>);
 
+/// The one name that is no method of a [`Log`].
+const UNKNOWN: &str = "unknown";
+
 impl Servant for Log {
-    fn method(&self, _: &str) -> Option<Method> {
-        Some(Method { index: 0, exclusive: false, is_async: false })
+    fn method(&self, name: &str) -> Option<Method> {
+        (name != UNKNOWN).then_some(Method { index: 0, exclusive: false, is_async: false })
     }
 
     fn call(&self, call: Call) {
@@ -210,7 +215,7 @@ fn a_frozen_worker_delays_only_its_own_links_and_objects() {
                 let own = [warm_far.call(note(0, &[])), to_free[warm].call(note(0, &[]))];
                 star.settle(&[warm]);
                 assert!(own.map(now_or_never).iter().all(|it| matches!(it, Some(Ok(_)))));
-                assert_eq!([&warm_log, &free_log, &our_log].map(Log::read), [[0]; 3]);
+                assert_eq!([&warm_log, &free_log, &our_log].map(Log::read), [&[0][..], &[0], &[0, 1]]);
             }
         });
 
