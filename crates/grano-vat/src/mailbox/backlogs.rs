@@ -23,8 +23,9 @@ pub(crate) struct Backlog {
     pub has_head_start: bool,
     /// The number with which it stands in a [`Line`]. Its other places there are void.
     pub listed: Option<u64>,
-    /// Its object has been found busy. Its messages then count as waiting there, but for the last `unmoved`.
+    /// Its object has been found busy, so it is [swept](super::sweep).
     pub is_stuck: bool,
+    /// How many have come since it was last found so. The others count as waiting there.
     pub unmoved: usize,
     pub was_paused: bool,
     /// How far the last sweep got among its messages.
