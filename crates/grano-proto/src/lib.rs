@@ -25,8 +25,6 @@ mod gatekeeper;
 mod host;
 mod ids;
 mod index;
-#[doc(hidden)]
-pub mod knob;
 pub mod interlude;
 mod lent;
 mod link;

@@ -9,7 +9,6 @@ use grano_wire::{Admission, Queued, Quota};
 
 use crate::config::{FIRST_CREDIT, TICK};
 use crate::ids::{PeerId, SessionId};
-use crate::knob::knob;
 use crate::receipt::Place;
 use crate::shared::load::Demand;
 use crate::slab::{Hasher, Map};
@@ -33,6 +32,7 @@ const QUEUED_TICKS: u8 = 3;
 const OVERDRAFT: u64 = 1 << 16;
 /// Credit joins a batch that is going anyway this many times as often as it would leave alone.
 const RIDES_IN_LUMP: u64 = 4;
+const LEAST_LUMP: u32 = FIRST_CREDIT / 4;
 
 /// How news of credit would travel.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,17 +100,15 @@ pub struct Intake {
     /// [`Self::taken`] at the last tick, and about how much a tick adds.
     taken_before: u64,
     pace: u32,
-    /// The quickest echo of late, and of this tick.
-    round_trip: Duration,
-    quickest: Duration,
-    /// How much longer than that an echo usually takes, since loaded nodes read and send in long steps.
-    lag: Duration,
-    /// The most that `pace` has been lately.
+    /// The most that this has been lately. A stall must not cost the link its pace, which it would be slow to earn again.
     best_pace: u32,
     /// The window at the last tick, less the queue that stood throughout that.
     trimmed: u32,
-    /// The sum of `waiting` as each message of this tick left, and how many those were.
-    queue_seen: (u64, u32),
+    /// The quickest echo of late, and of this tick.
+    round_trip: Duration,
+    quickest: Duration,
+    /// How much longer an echo usually takes, since loaded nodes read and send in long steps.
+    lag: Duration,
     told: Admission,
     /// No sender who has kept to what she was told has sent more.
     most_told: u64,
@@ -139,12 +137,11 @@ impl Intake {
             floor: 0,
             taken_before: 0,
             pace: 0,
+            best_pace: 0,
+            trimmed: 0,
             round_trip: LONGEST_PATH,
             quickest: Duration::MAX,
             lag: Duration::ZERO,
-            best_pace: 0,
-            trimmed: 0,
-            queue_seen: (0, 0),
             told: Admission {
                 limit: FIRST_CREDIT.into(),
                 reserve: FIRST_CREDIT / 2,
@@ -182,7 +179,10 @@ impl Intake {
     #[inline]
     pub fn note_echo(&mut self, age: Duration) {
         self.quickest = self.quickest.min(age);
-        self.lag = (self.lag * 7 + age.saturating_sub(self.path()).min(LONGEST_LAG)) / 8;
+        // A link at rest earns nothing by it.
+        if self.pace > 0 {
+            self.lag = (self.lag * 7 + age.saturating_sub(self.path()).min(LONGEST_LAG)) / 8;
+        }
     }
 
     /// Call it every tick. A path may get longer, but the host's own queue must not pass for that.
@@ -249,7 +249,6 @@ impl Intake {
         (part.waiting, part.gone) = (part.waiting - 1, part.gone + 1);
         self.waiting -= u32::from(!part.is_slow());
         self.low_water = self.low_water.min(self.waiting);
-        self.queue_seen = (self.queue_seen.0 + u64::from(self.waiting), self.queue_seen.1 + 1);
     }
 
     /// Whether [`Self::news`] is worth asking for.
@@ -273,16 +272,19 @@ impl Intake {
         self.floor.min(FIRST_CREDIT)
     }
 
-    /// What the link may have waiting here and on its way. While the host keeps up, that lets its pace double.
+    /// What the link may have waiting here and on its way.
     fn window(&self) -> u32 {
-        let path = self.path();
         if self.is_behind {
-            return (self.least_floor() + self.work(self.pace.into(), path)).max(if knob(2) > 0 { 0 } else { self.trimmed });
+            return self.trimmed.max(self.least_floor() + self.work(self.pace.into(), self.path()));
         }
-        let pace = u64::from(self.pace).max(self.taken().saturating_sub(self.taken_before));
         let floor = if self.wary_ticks > 0 { self.least_floor() } else { self.floor };
-        let best = u64::from(self.best_pace) * u64::from(if knob(3) > 0 { knob(3) } else { 150 }) / 100;
-        floor.saturating_add(self.work((2 * pace).max(best), path + if knob(1) > 0 { Duration::ZERO } else { self.lag }))
+        floor.saturating_add(self.room_to_grow())
+    }
+
+    /// What lets its pace double, or soon be what it was.
+    fn room_to_grow(&self) -> u32 {
+        let pace = u64::from(self.pace).max(self.taken().saturating_sub(self.taken_before));
+        self.work((2 * pace).max(u64::from(self.best_pace) * 3 / 2), self.path() + self.lag)
     }
 
     /// What to tell the sender, if that is worth a frame. `floor` is the link's part of the pool.
@@ -290,9 +292,12 @@ impl Intake {
         self.floor = floor;
         self.most_loose = if self.wary_ticks > 0 || self.has_slow { 0 } else { floor / 16 };
         let (taken, window) = (self.taken(), self.window());
-        let (limit, lump) = (taken + u64::from(window), u64::from(window.div_ceil(4)));
-        let lump = if knob(4) == 0 && self.queued.1 > 0 { lump.min(u64::from(16 + self.work(self.pace.into(), Duration::ZERO) / 2)) } else { lump };
-        let (is_short, small_lump) = (self.queued.1 > 0, lump.div_ceil(RIDES_IN_LUMP));
+        let (limit, is_short) = (taken + u64::from(window), self.queued.1 > 0);
+        // What waits at the sender comes in the lumps that its credit does, and a large one would pass for a backlog.
+        let largest =
+            if is_short { LEAST_LUMP + self.work(self.pace.into(), Duration::ZERO) / 2 } else { u32::MAX };
+        let lump = u64::from(window.div_ceil(4).min(largest));
+        let small_lump = lump.div_ceil(RIDES_IN_LUMP);
         let has_grown = match passage {
             Passage::Alone => limit >= self.told.limit + lump && (is_short || self.arrived >= self.wanted_at),
             Passage::InBatch => limit >= self.told.limit + small_lump,
@@ -319,16 +324,12 @@ impl Intake {
     /// of credit.
     pub fn tick(&mut self, quotas: &mut Vec<(SessionId, Option<Quota>)>) -> Option<Demand> {
         let taken = self.taken().saturating_sub(self.taken_before).min(u32::MAX as u64 / 64) as u32;
-        self.trimmed = self.window().saturating_sub(self.low_water);
+        let earned = self.least_floor().saturating_add(self.room_to_grow());
+        self.trimmed = self.window().min(earned).saturating_sub(self.low_water);
         self.pace = (self.pace + taken) / 2;
         self.best_pace = self.pace.max(self.best_pace - self.best_pace.div_ceil(8));
         let tight = self.least_floor() + self.work(self.pace.into(), Duration::ZERO);
         self.is_behind = self.low_water > tight / 4;
-        let (sum, count) = std::mem::take(&mut self.queue_seen);
-        let mean = (sum / u64::from(count.max(1))) as f32;
-        if knob(0) > 0 && taken > 1000 {
-            eprint!("{}", format!(" IN taken {taken} wait {} mean {mean} low {} behind {} wary {} slow {} win {} path {:?} lag {:?} queued {}\n", self.waiting, self.low_water, self.is_behind, self.wary_ticks, self.has_slow, self.window(), self.path(), self.lag, self.queued.0.messages * u32::from(self.queued.1 > 0)));
-        }
         let slack = if self.wary_ticks > 0 { self.slack.saturating_sub(taken / 2) } else { self.waiting };
         self.wary_ticks = if self.is_behind { WARY_TICKS } else { self.wary_ticks.saturating_sub(1) };
         if self.is_behind {
@@ -349,7 +350,7 @@ impl Intake {
         let most = self.waiting / 2;
         for part in self.parts.values_mut().filter(|part| !part.is_slow()) {
             part.hog_ticks = if part.waiting > most { part.hog_ticks.saturating_add(1) } else { 0 };
-            if knob(5) == 0 && part.hog_ticks >= HOG_TICKS || is_clogged && part.gone < part.before.div_ceil(2) {
+            if part.hog_ticks >= HOG_TICKS || is_clogged && part.gone < part.before.div_ceil(2) {
                 (part.given, part.first_backlog) = (Some(0), part.waiting);
                 self.waiting -= part.waiting;
             }
@@ -373,3 +374,6 @@ impl Intake {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -107,10 +107,6 @@ impl Outlet {
         }
     }
 
-    pub fn debug(&self) -> String {
-        format!("written {} credit {} short {} quotas {:?}", self.written, self.admission.limit as i64 - self.written as i64, self.is_short, self.quotas.values().map(|it| it.left).collect::<Vec<_>>())
-    }
-
     /// Whether a tick would change nothing.
     pub fn is_at_rest(&self) -> bool {
         self.unrest == 0 && !self.is_short && self.places.is_empty()

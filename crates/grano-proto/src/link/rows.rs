@@ -66,7 +66,11 @@ impl<K: Copy + Eq + Hash, V> Rows<K, V> {
     }
 
     #[inline]
-    pub(crate) fn get_or_insert_with<'a>(&mut self, key: K, new: impl FnOnce() -> (&'a mut List, V)) -> &mut V {
+    pub(crate) fn get_or_insert_with<'a>(
+        &mut self,
+        key: K,
+        new: impl FnOnce() -> (&'a mut List, V),
+    ) -> &mut V {
         let slot = self.slot(key).unwrap_or_else(|| {
             let (list, value) = new();
             self.add(list, key, value)

@@ -131,7 +131,8 @@ impl<H: Host> Cleared<'_, H> {
 impl<H: Host> Tray<H> {
     pub fn new() -> Self {
         let (owner, has_any, is_stuck) = Default::default();
-        let contents = Contents { left: Steps::default(), bytes: 0, clearance: None, spare: Steps::default() };
+        let contents =
+            Contents { left: Steps::default(), bytes: 0, clearance: None, spare: Steps::default() };
         Tray { owner, has_any, is_stuck, contents: Mutex::new(contents) }
     }
 

@@ -35,7 +35,13 @@ pub enum Review {
 
 impl<H: Host> Lanes<H> {
     pub fn new(hasher: &Hasher) -> Self {
-        Lanes { queues: Rows::new(hasher), lists: Vec::new(), waiters: 0, rotations: Sorted::default(), upload_window: WINDOW }
+        Lanes {
+            queues: Rows::new(hasher),
+            lists: Vec::new(),
+            waiters: 0,
+            rotations: Sorted::default(),
+            upload_window: WINDOW,
+        }
     }
 
     /// How much the host lets one sender have waiting there.
@@ -162,10 +168,8 @@ impl<H: Host> Lanes<H> {
     /// A message of this many `bytes` has left its lane.
     pub fn go_on_with_turn(&mut self, lane: Lane, bytes: usize, rounds: &mut Rounds) {
         let turn = lane_turn(self.in_rotation(lane.session));
-        let queue = self
-            .queues
-            .get_mut(lane)
-            .filter(|queue| !queue.has_turn && can_start(queue, self.upload_window));
+        let queue =
+            self.queues.get_mut(lane).filter(|queue| !queue.has_turn && can_start(queue, self.upload_window));
         let keeps_turn = rounds.count(lane.session, bytes, if queue.is_some() { turn } else { 0 });
         if let Some(queue) = queue.filter(|_| keeps_turn) {
             queue.has_turn = true;

@@ -100,7 +100,8 @@ impl<H: Host> Endpoint<H> {
 
     #[inline]
     fn cleared(&self, receipt: &Receipt, now: Time) -> Option<Cleared<'_, H>> {
-        (self.is_anothers(receipt.session.link) && receipt.is_plain() && !receipt.is_late(now) && crate::knob::knob(7) == 0).then_some(())?;
+        (self.is_anothers(receipt.session.link) && receipt.is_plain() && !receipt.is_late(now))
+            .then_some(())?;
         self.pass_interlude();
         self.links.tray(receipt.session.link).cleared(receipt, now)
     }

@@ -197,10 +197,6 @@ impl<H: Host> Link<H> {
 impl<H: Host> Link<H> {
     /// Call it every tick.
     pub(crate) fn review_admission(&mut self) {
-        if crate::knob::knob(0) > 0 && !self.intake.is_at_rest() {
-            let s = (0..20000).filter_map(|it| self.sessions.get(SessionSlot(it))).max_by_key(|it| it.waiters);
-            eprint!("{}", format!("\n@{} {} {} OUT waiters {} {} fullmsg {} congested {} lapleft {} top(waiters,outstanding,backlog) {:?} sw {} allow {}", std::process::id(), self.id.key.0.slot, self.host.now().0 / 1_000_000 % 100000, self.lanes.waiters(), self.outlet.debug(), self.log.pace.is_full_of_messages, self.is_congested(), self.lap.left > 0, s.map(|it| (it.waiters, it.outstanding, it.backlog)), self.session_window(), self.allowances.len()));
-        }
         self.intake.review_path();
         if !self.intake.is_at_rest() {
             let mut quotas = Vec::new();

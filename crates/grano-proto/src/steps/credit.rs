@@ -34,6 +34,8 @@ const PATH_JAM: usize = 1024;
 const PATH_DELAY: Duration = Duration::from_secs(8);
 /// So does a session that would take this long over a round of its lanes. If it dies, they stay for 42.5 s more.
 const LONGEST_ROUND: Duration = Duration::from_secs(4);
+/// Beyond the round trip, a loaded host may take this long to start a message and give its credit back.
+const HOSTS_DELAY: Duration = Duration::from_millis(25);
 
 /// The sender's side.
 impl<H: Host> Link<H> {
@@ -61,10 +63,10 @@ impl<H: Host> Link<H> {
     }
 
     /// What each session may have outstanding. A fixed window would cap its rate on a long path, so this grows while
-    /// the host keeps up, to about three round trips' credit, and falls back within a second when it does not.
+    /// the host keeps up, to about three times what is on its way, and falls back within a second when it does not.
     #[cold]
-    pub(crate) fn session_window(&self) -> usize {
-        let ticks = (self.intake.path() + Duration::from_millis(if crate::knob::knob(6) > 0 { crate::knob::knob(6).into() } else { 25 })).div_duration_f32(TICK).min(1.);
+    fn session_window(&self) -> usize {
+        let ticks = (self.intake.path() + HOSTS_DELAY).div_duration_f32(TICK).min(1.);
         ((self.log.pace.credited as f32 * ticks) as usize).min(self.lanes.upload_window())
     }
 

@@ -29,10 +29,26 @@ impl Patience {
     /// For a queue of `len` messages, the first of which `arrived` then.
     #[inline(always)]
     pub fn has_run_out(self, arrived: Duration, now: Duration, len: usize) -> bool {
-        len > 1 && now >= arrived + MOMENT && (now >= arrived + LONGEST || self.work(len) >= MOMENT / 2 || grano_proto::knob::knob(8) > 0)
+        len > 1 && now >= arrived + MOMENT && (now >= arrived + LONGEST || self.work(len) >= MOMENT / 2)
     }
 
     fn work(self, len: usize) -> Duration {
         Duration::from_nanos(u64::from(self.0) * len as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_is_sorted_once_it_is_itself_what_holds_its_messages_up() {
+        let is_sorted = |turn_micros, len, waited_millis| {
+            let mut patience = Patience::default();
+            (0..20).for_each(|_| patience.note_turn(Duration::from_micros(turn_micros)));
+            patience.has_run_out(Duration::ZERO, Duration::from_millis(waited_millis), len)
+        };
+        assert!(!is_sorted(3, 100, 20) && !is_sorted(3, 10_000, 4) && !is_sorted(3000, 1, 100));
+        assert!(is_sorted(3, 1000, 5) && is_sorted(3000, 2, 5) && is_sorted(3, 2, 40));
     }
 }

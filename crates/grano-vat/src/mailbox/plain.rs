@@ -78,7 +78,9 @@ pub(crate) fn clear_if_plain(
     let (activity, mailbox) = (tenant.activity(), &mut tenant.mailbox);
     let first = mailbox.queue.front().filter(|_| !is_draining && mailbox.is_plain())?;
     let is_last = mailbox.queue.len() == 1;
-    if mailbox.patience.has_run_out(first.arrived, awake, mailbox.queue.len()) || first.object().has(BUSY | PAUSED | READ | BACKLOGGED) {
+    if mailbox.patience.has_run_out(first.arrived, awake, mailbox.queue.len())
+        || first.object().has(BUSY | PAUSED | READ | BACKLOGGED)
+    {
         return None;
     }
     let entered = Entered::new(first.target.gates());

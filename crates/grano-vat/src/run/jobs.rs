@@ -253,7 +253,9 @@ fn clear_any(
     }
     let entered = state.clear_next(peer, is_urgent, now, next)?;
     let permit = match &next.as_ref()?.source {
-        Source::Remote(_, receipt) => state.start_from_afar(receipt, now).unwrap_or_else(|| state.start(receipt)),
+        Source::Remote(_, receipt) => {
+            state.start_from_afar(receipt, now).unwrap_or_else(|| state.start(receipt))
+        }
         Source::Local { .. } => Permit::default(),
     };
     Some((entered, permit))

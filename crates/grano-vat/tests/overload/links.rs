@@ -91,6 +91,18 @@ fn nor_does_a_busy_object() {
 }
 
 #[test]
+fn a_flooded_object_that_was_busy_once_goes_on_using_its_links_credit() {
+    let mut stage = stage(1);
+    let mut calls = stage.callers(GATEWAY, 1, 1, Manner::Call);
+    stage.run(2., &mut [(&mut calls, 2.)]);
+    stage.issue(&Callers::of(calls.objects.clone(), Manner::Save));
+    stage.run(1., &mut [(&mut calls, 2.)]);
+    let longest = longest_backlog(&mut stage, 30, &mut [(&mut calls, 2.)]);
+    println!("{longest}");
+    assert!(longest < FITS as usize / 10, "{longest} waited at the host");
+}
+
+#[test]
 fn a_caller_who_awaits_ready_is_not_refused_by_her_link() {
     let mut stage = stage(10);
     let mut greedy = stage.callers(GATEWAY, 10, 20, Manner::Call);
