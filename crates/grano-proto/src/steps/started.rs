@@ -156,6 +156,7 @@ impl<H: Host> Link<H> {
 
     /// Before a Break or a Broken is written. Returns whether all of the session's messages that started are named.
     pub(crate) fn close_words(&mut self, s: Option<SessionSlot>) -> bool {
+        self.withdraw_clearance();
         self.write_words();
         // With no session, ours may have broken first.
         s.map_or(self.words.undecided, |s| self.sessions[s].undecided as usize) == 0

@@ -27,7 +27,7 @@ impl Path {
 
     /// Returns the part of what fits that the host has started. Two tenants take turns, so that neither looks slow.
     fn run(&mut self, millis: u32, host_works: bool) -> f32 {
-        let session = SessionId { link: LinkKey::FIRST, id: Id { slot: 0, generation: 0 } };
+        let session = SessionId { link: LinkKey::FIRST, row: Id { slot: 0, generation: 0 } };
         let (intake, mut started) = (&mut self.intake, 0);
         for _ in 0..millis {
             intake.note_echo(Duration::from_millis(self.limits.len() as u64));
