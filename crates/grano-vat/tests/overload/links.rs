@@ -98,7 +98,6 @@ fn a_flooded_object_that_was_busy_once_goes_on_using_its_links_credit() {
     stage.issue(&Callers::of(calls.objects.clone(), Manner::Save));
     stage.run(1., &mut [(&mut calls, 2.)]);
     let longest = longest_backlog(&mut stage, 30, &mut [(&mut calls, 2.)]);
-    println!("{longest}");
     assert!(longest < FITS as usize / 10, "{longest} waited at the host");
 }
 

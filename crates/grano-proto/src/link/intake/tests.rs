@@ -25,19 +25,19 @@ impl Path {
         Path { intake, limits, round_trip, queue: VecDeque::new(), millis: 0 }
     }
 
-    /// Returns the part of what fits that the host has started. Two tenants take turns, so that neither looks slow.
+    /// Returns the part of what fits that the host has started. Three tenants take turns, so that none looks slow.
     fn run(&mut self, millis: u32, host_works: bool) -> f32 {
         let session = SessionId { link: LinkKey::FIRST, row: Id { slot: 0, generation: 0 } };
         let (intake, mut started) = (&mut self.intake, 0);
         for _ in 0..millis {
             intake.note_echo(Duration::from_millis(self.limits.len() as u64));
             for _ in intake.arrived..self.limits.pop_front().unwrap() {
-                self.queue.push_back(intake.enter(PeerId(intake.arrived as u32 % 2), session));
+                self.queue.push_back(intake.enter(PeerId(intake.arrived as u32 % 3), session));
                 intake.note_arrival();
             }
             for _ in 0..if host_works { FITS.min(self.queue.len() as u64) } else { 0 } {
                 let number = intake.arrived - self.queue.len() as u64;
-                intake.leave(PeerId(number as u32 % 2), self.queue.pop_front().unwrap());
+                intake.leave(PeerId(number as u32 % 3), self.queue.pop_front().unwrap());
                 started += 1;
             }
             self.millis += 1;
@@ -46,6 +46,7 @@ impl Path {
                 intake.note_queued(Queued { messages: 1, is_refusing: false });
                 intake.review_path();
                 intake.tick(&mut Vec::new());
+                assert!(!intake.has_slow);
             }
             intake.news(FIRST_CREDIT, false, Passage::Alone);
             self.limits.push_back(intake.told.limit);
