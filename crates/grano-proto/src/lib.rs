@@ -16,6 +16,7 @@
 
 mod accounts;
 mod allowance;
+mod broken_imports;
 mod config;
 mod duty;
 pub mod effort;
@@ -49,6 +50,7 @@ mod whereabouts;
 
 pub use accounts::{Accounts, Resource};
 pub use allowance::{Allowance, Claim, Room};
+pub use broken_imports::BrokenImports;
 pub use config::{Config, JAM_DEPTH, Quotas, TICK, WINDOW};
 pub use duty::{Duty, Reason, Stake};
 pub use errors::{

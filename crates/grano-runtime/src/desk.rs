@@ -78,8 +78,9 @@ pub(crate) enum Letter {
 #[derive(Default)]
 pub(crate) struct Desk {
     pub(crate) letters: SegQueue<Letter>,
-    /// The bits of an `f32`.
+    /// Each has the bits of an `f32`.
     load: AtomicU32,
+    waits: AtomicU32,
     /// It is the first, or has been given links.
     pub(crate) is_needed: AtomicBool,
     /// The number of a worker that should have some of its tasks, plus one.
@@ -98,6 +99,11 @@ impl Desk {
     /// The part of a core that the worker has lately used.
     pub(crate) fn load(&self) -> f32 {
         f32::from_bits(self.load.load(Relaxed))
+    }
+
+    /// The part of its time that it has waited for locks besides.
+    pub(crate) fn waits(&self) -> f32 {
+        f32::from_bits(self.waits.load(Relaxed))
     }
 
     pub(crate) fn put(&self, letter: Letter) {
@@ -139,7 +145,7 @@ impl Gauge {
         if span < SPAN {
             return;
         }
-        let mut worked = span.saturating_sub(self.idle);
+        let (worked, mut waits) = (span.saturating_sub(self.idle), Duration::ZERO);
         // CPU time takes a system call, and cannot make a worker that mostly sleeps any less full.
         let reading =
             (worked >= span / 4).then(|| (thread::current().id(), thread_cpu_time(), spin::waited()));
@@ -148,11 +154,13 @@ impl Gauge {
         {
             self.has_core = cpu_time - before >= worked.mul_f32(ENOUGH_CPU);
             // One more worker would only lengthen those.
-            worked = worked.saturating_sub(spin::waited() - waited);
+            waits = worked.min(spin::waited() - waited);
         }
-        let load = worked.div_duration_f32(span) * if self.has_core { 1. } else { ENOUGH_CPU };
+        let load = (worked - waits).div_duration_f32(span) * if self.has_core { 1. } else { ENOUGH_CPU };
         let kept = 0.5_f32.powf(span.div_duration_f32(HALF_LIFE));
-        desk.load.store((kept * desk.load() + (1. - kept) * load).to_bits(), Relaxed);
+        let mix = |old: f32, new: f32| (kept * old + (1. - kept) * new).to_bits();
+        desk.load.store(mix(desk.load(), load), Relaxed);
+        desk.waits.store(mix(desk.waits(), waits.div_duration_f32(span)), Relaxed);
         (self.since, self.idle, self.thread) = (now, Duration::ZERO, reading);
     }
 }

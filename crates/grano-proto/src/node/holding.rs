@@ -93,6 +93,11 @@ impl<H: Host> Endpoint<H> {
         self.on(import.session.link, |link| link.import_failure(import))?
     }
 
+    /// The imports for which that may find something.
+    pub fn broken_imports(&self) -> crate::BrokenImports {
+        self.node.broken_imports.clone()
+    }
+
     /// The watcher has lost interest.
     pub fn unwatch(&mut self, watch: WatchId) {
         self.on(watch.0.key, |link| link.unwatch(watch));

@@ -5,6 +5,7 @@ use std::hash::Hash;
 
 use grano_wire::{Error, ExportId};
 
+use crate::broken_imports::BrokenImport;
 use crate::slab::{Hasher, Pages};
 use crate::table::Table;
 
@@ -47,7 +48,7 @@ pub struct Imports<S = u32> {
     stray_slots: Table<(S, ExportId), u32>,
     len: u32,
     /// Why the few rows that are known to have broken did.
-    pub failures: BTreeMap<u32, Error>,
+    pub failures: BTreeMap<u32, (Error, BrokenImport)>,
     young: Vec<u32>,
     ripe: Vec<u32>,
 }

@@ -23,6 +23,7 @@ use self::directory::{Directory, usable_hints};
 use self::load::Load;
 use self::peers::Peers;
 use self::rota::Rota;
+use crate::broken_imports::BrokenImports;
 use crate::config::Config;
 use crate::ids::{LinkId, LinkKey};
 use crate::permit::Disturbances;
@@ -41,6 +42,7 @@ pub struct Shared {
     pub closing: Closing,
     pub load: CachePadded<Load>,
     pub disturbances: Disturbances,
+    pub broken_imports: BrokenImports,
     /// The totals that belong to no link, or to one that has gone.
     pub totals: Mutex<Stats>,
     /// For each worker, the links that its transport should look at.
@@ -71,6 +73,7 @@ impl Shared {
             closing,
             load: Load::default().into(),
             disturbances: Disturbances::default(),
+            broken_imports: BrokenImports::default(),
             totals,
             ready,
             trays,

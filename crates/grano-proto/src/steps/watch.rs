@@ -45,14 +45,14 @@ impl<H: Host> Link<H> {
     pub(crate) fn note_import_failure(&mut self, import: Import, error: Error) {
         let Some(s) = self.sessions.find(import.session) else { return };
         if let Some(row) = self.import_row(s, import) {
-            self.imports.failures.entry(row).or_insert(error);
+            self.imports.failures.entry(row).or_insert_with(|| (error, self.node.broken_imports.add(import)));
             self.host.import_broke(&self.sessions[s].shared);
         }
     }
 
     pub(crate) fn import_failure(&self, import: Import) -> Option<Error> {
         let s = self.sessions.find(import.session)?;
-        self.imports.failures.get(&self.import_row(s, import)?).cloned()
+        self.imports.failures.get(&self.import_row(s, import)?).map(|(error, _)| error.clone())
     }
 
     /// Refuses a one-way message to an import that is known to be dead. Nobody would hear that it was dropped.

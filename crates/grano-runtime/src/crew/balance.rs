@@ -32,6 +32,8 @@ const SETTLING_REVIEWS: u32 = 3;
 /// One worker, which need not have started.
 pub(super) struct Reading<Link> {
     pub(super) load: f32,
+    /// For locks. They bring in no worker, but leave it no time for its tasks either.
+    pub(super) waits: f32,
     /// Each with its traffic.
     pub(super) links: Vec<(Link, u64)>,
 }
@@ -88,9 +90,12 @@ impl Balance {
         let limit = if self.pause > 0 { SURELY_LIGHT.max(AFTER_FAILURE * self.joined) } else { LIGHT };
         let limit = limit.min(LIGHT - LIGHTER_AT_STRIDE * self.stride);
         let at_work = at_work(&workers);
-        if let &[to, .., from] = &at_work[..]
+        let busy = |it: usize| workers[it].load + workers[it].waits;
+        let by_busy = |one: &usize, other: &usize| busy(*one).total_cmp(&busy(*other));
+        if let Some(to) = at_work.iter().copied().min_by(by_busy)
+            && let Some(from) = at_work.iter().copied().max_by(by_busy)
             && moves.is_empty()
-            && workers[from].load >= full.max(workers[to].load + UNEVEN)
+            && busy(from) >= full.max(busy(to) + UNEVEN)
         {
             moves.push(Move::Tasks { from, to });
         }
@@ -123,7 +128,7 @@ fn relieve<Link: Copy>(workers: &mut [Reading<Link>], full: f32) -> Vec<Move<Lin
     order.sort_by(|one, other| rank(one).total_cmp(&rank(other)));
     for (&to, &from) in order.iter().zip(order.iter().rev()).take(order.len() / 2) {
         let mut gap = workers[from].load - workers[to].load;
-        let Reading { load, links } = &mut workers[from];
+        let Reading { load, links, .. } = &mut workers[from];
         if *load < full {
             break;
         }
@@ -166,7 +171,11 @@ mod tests {
             let read = |places: &[usize], worker| {
                 let links = (0..needs.len()).filter(|&link| places[link] == worker);
                 let load = links.clone().map(|link| needs[link]).sum::<f32>().min(1.);
-                Reading { load, links: links.map(|link| (link, (needs[link] * 1e6) as u64)).collect() }
+                Reading {
+                    load,
+                    waits: 0.,
+                    links: links.map(|link| (link, (needs[link] * 1e6) as u64)).collect(),
+                }
             };
             let mut count = 0;
             for _ in 0..reviews {
@@ -257,8 +266,15 @@ mod tests {
 
     #[test]
     fn a_full_worker_whose_link_is_too_heavy_to_move_gives_up_tasks() {
-        let workers = [1., 0.4].map(|load| Reading { load, links: vec![((), 1)] });
+        let workers = [1., 0.4].map(|load| Reading { load, waits: 0., links: vec![((), 1)] });
         assert!(matches!(Balance::default().review(workers.into(), 1)[..], [Move::Tasks { from: 0, to: 1 }]));
+    }
+
+    #[test]
+    fn so_does_one_whose_time_goes_on_waiting_for_locks() {
+        let workers = [(0.75, 0.25), (0.8, 0.), (0.55, 0.)];
+        let workers = workers.map(|(load, waits)| Reading { load, waits, links: vec![((), 1)] });
+        assert!(matches!(Balance::default().review(workers.into(), 1)[..], [Move::Tasks { from: 0, to: 2 }]));
     }
 
     #[test]

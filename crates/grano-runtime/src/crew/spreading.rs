@@ -264,9 +264,15 @@ impl Spreading {
 
     fn review(&mut self, now: Time, is_steady: impl Fn(LinkId) -> bool) {
         let reviews = (now - std::mem::replace(&mut self.last_review, now)).div_duration_f32(SPAN) as u32;
-        let loads = self.crew.envs().map(|env| env.desk.load()).chain(std::iter::repeat(0.));
-        let mut workers: Vec<_> =
-            loads.take(self.given.len()).map(|load| Reading { load, links: Vec::new() }).collect();
+        let loads = self
+            .crew
+            .envs()
+            .map(|env| (env.desk.load(), env.desk.waits()))
+            .chain(std::iter::repeat((0., 0.)));
+        let mut workers: Vec<_> = loads
+            .take(self.given.len())
+            .map(|(load, waits)| Reading { load, waits, links: Vec::new() })
+            .collect();
         let may_give = self.is_restless || workers[0].load >= FULL;
         self.places.retain(|&link, place| {
             place.lately = place.lately * 3 / 4 + place.traffic.take();

@@ -11,7 +11,7 @@ use grano_wire::{Error, ErrorKind, Identity, PublicKey, Result};
 use crate::call::{Awaits, Promise, Resolver};
 use crate::cap::handle::{Handle, Remote};
 use crate::cap::once_arc::Once;
-use crate::cap::{Object, Servant, Session};
+use crate::cap::{Object, Servant};
 use crate::gate::{Gate, Gates};
 use crate::membrane::{Membrane, Past};
 use crate::moving::latest;
@@ -390,8 +390,8 @@ impl fmt::Debug for Cap {
 
 impl Remote {
     fn failure(&self) -> Option<Error> {
-        let Session { failure, has_broken_import, vat, .. } = &*self.session;
-        let own = || has_broken_import.load(Acquire).then(|| vat.lock().import_failure(self.import()))?;
-        failure.get().cloned().or_else(own)
+        let (session, import) = (&self.session, self.import());
+        let own = || session.may_have_broken(import).then(|| session.vat.lock().import_failure(import))?;
+        session.failure.get().cloned().or_else(own)
     }
 }

@@ -40,6 +40,12 @@ impl Vat {
 }
 
 impl Session {
+    /// Whether its link may know that this import has broken by itself.
+    #[inline]
+    pub(crate) fn may_have_broken(&self, import: Import) -> bool {
+        self.has_broken_import.load(SeqCst) && self.vat.broken_imports.may_include(import)
+    }
+
     /// Sends a message whose number nobody needs, or gives it back.
     #[inline(always)]
     pub(crate) fn send(
@@ -69,7 +75,7 @@ impl Session {
             self.failure.get().is_none()
                 && target.following().is_none()
                 && !self.local.is_removed()
-                && !(is_one_way && self.has_broken_import.load(SeqCst))
+                && !(is_one_way && self.may_have_broken(import))
         };
         if may_leave && is_sound() {
             self.adopt(&message.payload);

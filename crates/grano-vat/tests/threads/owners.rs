@@ -250,6 +250,25 @@ fn a_share_that_needs_a_frozen_link_holds_up_only_the_object_that_it_is_sent_to(
 }
 
 #[test]
+fn one_revoked_reference_does_not_make_the_messages_on_its_neighbours_wait_for_their_link() {
+    let (star, gate) = (Star::new(), membrane(None));
+    let ((far, log), Spoke { vat, peer, .. }) = (star.far_log(SOUTH), &star.spokes[SOUTH]);
+    let gated = peer.host(Box::new(Log::default())).through(&gate).unwrap();
+    let revoked = star.import(&star.tenant, (vat, peer), &gated);
+    let mut broken = pin!(revoked.when_broken());
+    drop(revoke(&gate));
+    star.settle(&[NORTH, SOUTH]);
+    assert!(now_or_never(broken.as_mut()).is_some());
+    assert!(star.as_owner(NORTH, || revoked.send(note(0, &[]))).is_err());
+
+    star.hub_log().1[SOUTH].send(note(0, &[])).unwrap();
+    let kept = far.clone();
+    star.while_frozen(SOUTH, move |_| kept.failure().map_or_else(|| kept.send(note(0, &[])), Err).unwrap());
+    star.settle(&[NORTH, SOUTH]);
+    assert_eq!(log.read(), [0]);
+}
+
+#[test]
 fn the_owners_own_message_stays_behind_one_that_was_left_for_it() {
     let star = Star::new();
     let (far, log) = star.far_log(NORTH);
