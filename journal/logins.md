@@ -45,7 +45,7 @@ The workspace example at c3855c7e, in the `dev` profile, as three processes with
 | Minted, and kept in the recipient's folder | 14.1, 8.8, 12.6 | 20.4, 13.3, 16.0 |
 | Narrowed, and kept there | 11.2, 7.0, 10.3 | 17.4, 11.0, 12.5 |
 
-The aim was to keep a share in half of the time that 0.5.0 took. So a tester ran the newcomer's own program and script on both, and then with roles and logins in place of its facets. That is five nodes with keepers on 10 cores, and `--release` builds of 0.5.0 and e9b70c8a. Other work shared the disk. Each cell has the medians of four runs in turn, in ms.
+The aim was to keep a share in half of the time that 0.5.0 took. So a tester ran the newcomer's own program and script on both, and then with roles and logins in place of its facets (ee8b6f2a). That is five nodes with keepers on 10 cores, and `--release` builds of 0.5.0 and e9b70c8a. Other work shared the disk. Each cell has the medians of four runs in turn, in ms.
 
 | | 0.5.0 | Unchanged, on e9b70c8a | With roles and logins |
 |---|---|---|---|
