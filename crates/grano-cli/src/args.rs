@@ -487,7 +487,7 @@ pub(crate) struct Rebalance {
     #[arg(long)]
     pub dry_run: bool,
     /// A node whose messages wait longer than this on average is full
-    #[arg(long, value_name = "TIME", default_value = "2ms", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1ms", value_parser = humantime::parse_duration)]
     pub long_wait: Duration,
     /// How long to watch the nodes before each round of moves, from 1s to 10m
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = parse_watch)]

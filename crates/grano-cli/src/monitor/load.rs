@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use grano::{Peer, PeerStats};
+use grano::Peer;
 use serde::{Deserialize, Serialize};
 
 use super::Monitor;
@@ -13,7 +13,9 @@ const MESSAGE_S: f64 = 10e-6;
 /// So that idle tenants are spread too, each counts for ten messages a second.
 const IDLE_WORK: f64 = 10.0 * MESSAGE_S;
 const MOST_TENANTS: usize = 64;
-const PROBES: u32 = 300;
+/// A window is watched in so many slices, each with so many probes.
+const SLICES: u32 = 3;
+const PROBES: u32 = 100;
 /// A tenant with fewer messages says little about waits.
 const ENOUGH_MESSAGES: u64 = 10;
 
@@ -61,17 +63,23 @@ async fn probe(peer: Peer, window: Duration) -> f64 {
 impl Monitor {
     pub(crate) async fn load(&self, window: Duration) -> Load {
         let (peers, began) = (self.node.hosted_peers(), Instant::now());
-        let before = Vec::from_iter(peers.iter().map(Peer::stats));
-        let for_thread = probe(self.node.transient_peer(), window).await;
+        let (prober, mut for_thread) = (self.node.transient_peer(), 0.0);
+        let mut readings = Vec::from_iter(peers.iter().map(|peer| vec![peer.stats()]));
+        for _ in 0..SLICES {
+            for_thread += probe(prober.clone(), window / SLICES).await / f64::from(SLICES);
+            readings.iter_mut().zip(&peers).for_each(|(its, peer)| its.push(peer.stats()));
+        }
         let seconds = began.elapsed().as_secs_f64();
         let (mut load, mut waits) = (Load::default(), Vec::new());
-        for (peer, before) in peers.iter().zip(before) {
-            let PeerStats { delivered, waited, ran, .. } = peer.stats();
-            let messages = delivered.saturating_sub(before.delivered);
-            let busy = messages as f64 * MESSAGE_S + ran.saturating_sub(before.ran).as_secs_f64();
+        for (peer, readings) in peers.iter().zip(readings) {
+            let (before, after) = (&readings[0], &readings[SLICES as usize]);
+            let messages = after.delivered.saturating_sub(before.delivered);
+            // A method in which its thread loses the core seems long, but that seldom hits one tenant in each slice.
+            let ran = readings.windows(2).map(|it| it[1].ran.saturating_sub(it[0].ran)).min();
+            let busy = messages as f64 * MESSAGE_S + (ran.unwrap_or_default() * SLICES).as_secs_f64();
             let work = IDLE_WORK + busy / seconds;
             if messages >= ENOUGH_MESSAGES {
-                waits.push(waited.saturating_sub(before.waited).as_secs_f64() / messages as f64);
+                waits.push(after.waited.saturating_sub(before.waited).as_secs_f64() / messages as f64);
             }
             (load.work, load.tenants) = (load.work + work, load.tenants + 1);
             if peer.home() == Some(self.node.key()) {
