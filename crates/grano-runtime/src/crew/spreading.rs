@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use grano_transport::{Address, Socket as _, Transport};
 use grano_vat::{Env, LinkId, Time, WorkerId};
 use tracing::debug;
@@ -19,6 +19,10 @@ use crate::udp::UdpSockets;
 /// Each takes several system calls.
 const MOVES_PER_TURN: usize = 8;
 const LODGERS_PER_TURN: usize = 64;
+/// A worker with more letters than this has two turns' worth waiting.
+const MANY_LETTERS: usize = 256;
+/// Beside a crowd, a link with less traffic than this is not worth a review.
+const LIGHT_LATELY: u64 = HEAVY_LATELY / 8;
 /// The pause after a worker or a socket could not be made.
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -29,6 +33,19 @@ struct Place {
     /// Its traffic in the last few reviews.
     lately: u64,
     is_recalled: bool,
+    has_socket: bool,
+}
+
+impl Place {
+    fn new(worker: WorkerId, traffic: Traffic, lately: u64) -> Self {
+        Self { worker, traffic, lately, is_recalled: false, has_socket: false }
+    }
+
+    /// The kernel compares each datagram for the shared socket with every other socket at its port. A crowd has too
+    /// many datagrams for that, so beside one only heavy links have sockets.
+    fn deserves_socket(&self, lodgers: &Lodgers) -> bool {
+        lodgers.len() == 0 || self.lately >= if self.has_socket { LIGHT_LATELY } else { HEAVY_LATELY }
+    }
 }
 
 pub(crate) struct Spreading {
@@ -67,7 +84,7 @@ impl Spreading {
     #[inline]
     pub(crate) fn count(&mut self, link: LinkId, bytes: usize) {
         if self.given.len() > 1 {
-            let new = || Place { worker: FIRST, traffic: Traffic::default(), lately: 0, is_recalled: false };
+            let new = || Place::new(FIRST, Traffic::default(), 0);
             self.places.entry(link).or_insert_with(new).traffic.count(bytes);
         }
     }
@@ -78,6 +95,11 @@ impl Spreading {
 
     pub(crate) fn lodgers(&self) -> usize {
         self.lodgers.len()
+    }
+
+    /// Whether the datagrams that have been passed on to a crowd's workers are piling up.
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.lodgers.len() > 0 && self.crew.envs().skip(1).any(|env| env.desk.letters.len() > MANY_LETTERS)
     }
 
     pub(crate) fn is_away(&self, link: LinkId) -> bool {
@@ -133,7 +155,7 @@ impl Spreading {
                     }
                     if let Some(worker) = self.lodgers.remove(link) {
                         let lately = traffic.take();
-                        self.places.insert(link, Place { worker, traffic, lately, is_recalled: false });
+                        self.places.insert(link, Place::new(worker, traffic, lately));
                     }
                     self.place(link, FIRST);
                     self.crew.vat.links().carry(link);
@@ -159,6 +181,7 @@ impl Spreading {
         let place = self.places.get_mut(&link).expect("a link that moves has a place");
         let before = std::mem::replace(&mut place.worker, worker);
         place.is_recalled = false;
+        place.has_socket &= worker != FIRST;
         let (other, change) = if worker == FIRST { (before, -1) } else { (worker, 1) };
         self.count_given(other, change);
     }
@@ -183,7 +206,9 @@ impl Spreading {
             self.crew.first.desk.put(Letter::Datagram(address, bytes));
         }
         if self.given.len() > 1 && now >= self.last_review + SPAN {
-            self.review(now, |link| {
+            let has_crowd =
+                datagrams.totals().connections + self.lodgers.len() > self.crew.vat.config().eager_links;
+            self.review(now, has_crowd && !self.is_restless, |link| {
                 may_move(link) && datagrams.steady_address(link).is_some() && !datagrams.is_new(link)
             });
         }
@@ -238,12 +263,16 @@ impl Spreading {
                 sockets.web.send_away(self.crew.vat.now(), address.remote, self.crew.env(worker).clone());
             let Some(socket) = socket else { return Ok(()) };
             Berth::Web(socket)
-        } else if is_lodger || self.spare_sockets == 0 {
-            Berth::Shared
-        } else {
+        } else if let Some(place) = self.places.get_mut(&link).filter(|it| it.deserves_socket(&self.lodgers))
+            && !is_lodger
+            && self.spare_sockets > 0
+        {
             let socket = sockets.dedicate(address)?;
             self.spare_sockets -= 1;
+            place.has_socket = true;
             Berth::Udp(socket)
+        } else {
+            Berth::Shared
         };
         debug!(address = %address.remote, worker = worker.0, "a link has gone to another worker");
         if is_lodger {
@@ -262,14 +291,22 @@ impl Spreading {
         Ok(())
     }
 
-    fn review(&mut self, now: Time, is_steady: impl Fn(LinkId) -> bool) {
+    fn review(&mut self, now: Time, has_crowd: bool, is_steady: impl Fn(LinkId) -> bool) {
         let reviews = (now - std::mem::replace(&mut self.last_review, now)).div_duration_f32(SPAN) as u32;
         let loads = self.crew.envs().map(|env| env.desk.load()).chain(std::iter::repeat(0.));
         let mut workers: Vec<_> =
             loads.take(self.given.len()).map(|load| Reading { load, links: Vec::new() }).collect();
         let may_give = self.is_restless || workers[0].load >= FULL;
+        // These come back to leave their sockets, and go again.
+        let mut undeserving = Vec::new();
         self.places.retain(|&link, place| {
             place.lately = place.lately * 3 / 4 + place.traffic.take();
+            if place.has_socket && !place.is_recalled && !place.deserves_socket(&self.lodgers) {
+                undeserving.push(Move::Link { link, to: place.worker.0.into() });
+            }
+            if has_crowd && place.worker == FIRST && place.lately < LIGHT_LATELY {
+                return false;
+            }
             if place.worker != FIRST || may_give && is_steady(link) {
                 workers[usize::from(place.worker.0)].links.push((link, place.lately));
             }
@@ -278,18 +315,22 @@ impl Spreading {
         self.balance.stride = self.crew.first.efforts.longest_stride();
         let moves =
             if self.is_restless { at_random(&workers) } else { self.balance.review(workers, reviews) };
-        for step in moves {
+        let mut moved = HashSet::default();
+        let mut plan = Vec::new();
+        for step in moves.into_iter().chain(undeserving) {
             match step {
-                Move::Link { link, to } => {
+                Move::Link { link, to } if moved.insert(link) => {
                     self.recall(link);
-                    self.plan.retain(|it| it.0 != link);
-                    self.plan.extend((to > 0).then_some((link, WorkerId(to as u8))));
+                    plan.extend((to > 0).then_some((link, WorkerId(to as u8))));
                 }
+                Move::Link { .. } => {}
                 Move::Tasks { from, to } => {
                     self.crew.env(WorkerId(from as u8)).desk.relief.store(to as u8 + 1, Relaxed);
                 }
             }
         }
+        self.plan.retain(|it| !moved.contains(&it.0));
+        self.plan.append(&mut plan);
     }
 }
 
