@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use grano_proto::rules::Rule;
-use grano_proto::{Import, SessionId};
+use grano_proto::{Activity, Import, SessionId};
 use grano_wire::{Error, Result};
 
 use crate::call::Payload;
 use crate::call::send::Outgoing;
 use crate::cap::{Cap, Kind, Session};
-use crate::vat::{Links, Vat};
+use crate::mailbox::{Delivery, Source};
+use crate::vat::{Links, State, Vat};
 
 impl Links<'_> {
     /// Call it before a step on the session's link.
@@ -39,6 +40,12 @@ impl Vat {
 }
 
 impl Session {
+    /// Whether its link may know that this import has broken by itself.
+    #[inline]
+    pub(crate) fn may_have_broken(&self, import: Import) -> bool {
+        self.has_broken_import.load(SeqCst) && self.vat.broken_imports.may_include(import)
+    }
+
     /// Sends a message whose number nobody needs, or gives it back.
     #[inline(always)]
     pub(crate) fn send(
@@ -68,7 +75,7 @@ impl Session {
             self.failure.get().is_none()
                 && target.following().is_none()
                 && !self.local.is_removed()
-                && !(is_one_way && self.has_broken_import.load(SeqCst))
+                && !(is_one_way && self.may_have_broken(import))
         };
         if may_leave && is_sound() {
             self.adopt(&message.payload);
@@ -107,6 +114,23 @@ impl Session {
     /// A new object has its host as soon as it has been sent.
     fn adopt(&self, payload: &Payload) {
         payload.caps.iter().filter_map(|cap| cap.end().object()).for_each(|it| _ = it.adopt(&self.local));
+    }
+}
+
+impl Delivery {
+    /// Whether its link is another worker's, and need not see it start: a link only slows calls that a busy peer answers late.
+    #[inline(always)]
+    pub(crate) fn may_start_from_afar(&self, state: &State, peer: Activity) -> bool {
+        matches!(&self.source, Source::Remote(_, receipt) if state.other_owner_of(receipt.session).is_some()
+            && (!receipt.is_call || matches!(peer, Activity::Idle) || self.is_answered_in_turn() == Some(true)))
+    }
+
+    #[inline(never)]
+    fn is_answered_in_turn(&self) -> Option<bool> {
+        let servant = self.object().servant.try_read()?;
+        let servant = servant.as_deref().filter(|it| it.answers_in_turn())?;
+        let method = servant.method(self.payload.split_call()?.0)?;
+        Some(!method.is_async && !servant.answers_later(method.index))
     }
 }
 
