@@ -29,3 +29,6 @@ In one trace a gated session's Flush went unanswered for 35 s while the senders 
 In another trace, each round simply took seconds.
 
 **Since then** [the lulls have gone](../moving-without-a-lull.md), and a dead holder costs 4 s. What is left is the wait for gates, with that Flush. The audit has not been run on three cores again.
+
+**What is left now has an expected failure,** `neighbours_send_keeps_ledger.rs`. A sender cannot tell which of her imports are behind a lent gate. So a move flushes every session of its node with a node that holds one, and a Flush waits for all of that session's messages.
+One neighbour's message at an unrelated busy object is enough. That could be the Flush of 35 s, though nothing shows it. The cure is a Flush that covers only the messages behind the asker's gates, which their host can tell.

@@ -92,3 +92,4 @@ pub use steps::shutting_gates::AwaitedHolder;
 pub use steps::shutting_lanes::MOST_HOPS;
 pub use tab::{Charge, Tab};
 pub use whereabouts::Whereabouts;
+pub mod dep;

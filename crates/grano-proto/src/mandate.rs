@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use grano_wire::{PartyId, Time};
-use parking_lot::Mutex;
+use crate::dep::Mutex;
 
 use crate::ids::{LinkKey, SessionId};
 use crate::receipt::Verdict;

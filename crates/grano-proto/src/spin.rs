@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use crate::dep::{Mutex, MutexGuard};
 
 /// Longer than most batches take. After it the thread offers its core to others between tries.
 const LONG: Duration = Duration::from_micros(100);
@@ -61,6 +61,7 @@ pub fn briefly(is_done: impl Fn() -> bool) -> bool {
 
 #[inline(always)]
 pub fn lock<T>(mutex: &Mutex<T>, kind: Guarded) -> MutexGuard<'_, T> {
+    crate::dep::waits_for::<T>();
     mutex.try_lock().unwrap_or_else(|| wait(mutex, kind))
 }
 

@@ -13,6 +13,7 @@ mod cases {
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
+    pub mod neighbours_send_keeps_ledger;
     pub mod neighbours_share_does_not_follow;
     pub mod old_restore_revives_saved_reference;
     pub mod open_tickets_fill_budget;
@@ -39,6 +40,7 @@ fn main() -> Fallible<()> {
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "late_free" => late_free::run(),
+        "neighbours_send_keeps_ledger" => finish(virtual_time()?, neighbours_send_keeps_ledger::run()),
         "neighbours_share_does_not_follow" => {
             finish(virtual_time()?, neighbours_share_does_not_follow::run())
         }

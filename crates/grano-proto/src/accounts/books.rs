@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize};
 
 use crossbeam_utils::CachePadded;
-use parking_lot::Mutex;
+use crate::dep::Mutex;
 use smallvec::SmallVec;
 
 use super::resource::{KINDS, RESOURCES, Resource};

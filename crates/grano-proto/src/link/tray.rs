@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8};
 
 use grano_wire::{Error, ObjectId, Payload, Ration, Result, Time};
-use parking_lot::{Mutex, MutexGuard};
+use crate::dep::{Mutex, MutexGuard};
 
 use crate::host::{Host, Message};
 use crate::ids::{Import, LinkKey, PeerId, SessionId, WorkerId};

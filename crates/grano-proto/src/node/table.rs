@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, MutexGuard};
+use crate::dep::{Mutex, MutexGuard};
 
 use crate::effort::touch;
 use crate::host::Host;
@@ -36,7 +36,7 @@ impl<H: Host> Slot<H> {
     #[inline(always)]
     #[expect(clippy::mut_from_ref, reason = "the guard or the caller vouches for it")]
     pub unsafe fn hold(&self, is_alone: bool) -> (&mut Contents<H>, Option<MutexGuard<'_, Contents<H>>>) {
-        let guard = if is_alone {
+        let guard = if is_alone && false {
             touch(1);
             None
         } else {

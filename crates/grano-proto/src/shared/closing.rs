@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use grano_wire::PublicKey;
-use parking_lot::Mutex;
+use crate::dep::Mutex;
 
 use crate::ids::PeerId;
 use crate::shared::directory::Directory;

@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicBool;
 use crossbeam_queue::SegQueue;
 use crossbeam_utils::CachePadded;
 use grano_wire::PublicKey;
-use parking_lot::Mutex;
+use crate::dep::Mutex;
 
 use self::beacons::Beacons;
 use self::closing::Closing;

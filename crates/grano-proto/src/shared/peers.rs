@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use crossbeam_utils::CachePadded;
 use grano_wire::{PublicKey, Time};
-use parking_lot::Mutex;
+use crate::dep::Mutex;
 
 use crate::ids::{LinkKey, PeerId, SessionId};
 use crate::slab::Hasher;

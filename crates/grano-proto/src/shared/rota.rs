@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano_wire::Time;
-use parking_lot::Mutex;
+use crate::dep::Mutex;
 
 use crate::ids::LinkKey;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{Mandate, Unstarted};
 use grano_wire::PartyId;
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::cap::Session;
 use crate::wait::either;

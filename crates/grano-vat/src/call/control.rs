@@ -6,7 +6,7 @@ use event_listener::Event;
 use grano_proto::rules::Rule;
 use grano_proto::{cancelled, timed_out, too_late};
 use grano_wire::{Error, ErrorKind, Result};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::call::{Commission, Payload, Promise, Pushed, Refuser, Responder};
 use crate::cap::Session;

@@ -13,7 +13,7 @@ use event_listener::Event;
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{Reason, Resource, WINDOW};
 use grano_wire::{Error, Identity, MAX_MESSAGE, Note, Result};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::call::held::{self, Held};
 use crate::call::{Message, Payload};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use grano_wire::PART_COST;
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::call::{Control, Payload, Recipient, Responder, Stage, held};
 

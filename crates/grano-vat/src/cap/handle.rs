@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 
 use grano_proto::{Following, Import};
 use grano_wire::{ExportId, ObjectId};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::cap::once_arc::Once;
 use crate::cap::{Cap, Kind, Session};

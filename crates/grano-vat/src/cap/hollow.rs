@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use grano_proto::Stake;
 use grano_wire::{Error, ObjectId, Time};
-use parking_lot::RwLock;
+use grano_proto::dep::RwLock;
 
 use crate::call::reply::Reply;
 use crate::call::{Payload, Responder};

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use grano_proto::prefetch;
 use grano_proto::rules::Rule;
 use grano_wire::ObjectId;
-use parking_lot::RwLock;
+use grano_proto::dep::RwLock;
 
 use crate::cap::cycles::standing_of;
 use crate::cap::once_arc::OnceArc;

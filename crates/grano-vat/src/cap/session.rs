@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use event_listener::Event;
 use grano_proto::{LinkId, SessionId};
 use grano_wire::{Error, GuardId, PublicKey};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::cap::once_arc::OnceArc;
 use crate::drain::Feeds;

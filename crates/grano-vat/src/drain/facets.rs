@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use grano_proto::{FacetLane, ShutFeeds, Stake, TICK, catching_up};
 use grano_wire::{ObjectId, Result};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use super::losses::is_owed_work;
 use super::unsent::UnsentSend;

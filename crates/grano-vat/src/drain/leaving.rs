@@ -9,7 +9,7 @@ use std::time::Duration;
 use event_listener::Event;
 use grano_proto::LONGEST_LEAVE;
 use grano_wire::{PublicKey, Time};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::gate::tenure::Errand;
 use crate::owed::{Callbacks, Reach};

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use grano_proto::{Stake, peer_removed};
 use grano_wire::{Error, ErrorKind};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use super::Trail;
 use crate::call::Upstream;

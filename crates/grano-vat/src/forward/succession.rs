@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use event_listener::Event;
 use grano_wire::Time;
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use super::Forward;
 use crate::gate::Gates;

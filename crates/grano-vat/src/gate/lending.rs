@@ -9,7 +9,7 @@ use std::time::Duration;
 use grano_proto::HoldId;
 use grano_proto::rules::{Rule, mark};
 use grano_wire::{Error, Result, Time};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::gate::tenure::Tenure;
 use crate::gate::{Gate, Gates, Lent};

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use grano_proto::Tab;
 use grano_proto::rules::Rule;
 use grano_wire::{Limit, Role, Time};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use super::model::{Gate, GateSpec, Gates, Purpose};
 use crate::cap::Servant;

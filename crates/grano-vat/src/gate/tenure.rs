@@ -11,7 +11,7 @@ use event_listener::Event;
 use grano_proto::rules::Rule;
 use grano_proto::{LinkId, PeerId};
 use grano_wire::{Error, Result, Time};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::Peer;
 use crate::forward::Succession;

@@ -153,7 +153,7 @@ pub(crate) type Guards = BTreeMap<GuardId, Gates>;
 
 impl Session {
     /// Few sessions have any, so the table is made on first use.
-    fn listings(&self) -> parking_lot::MutexGuard<'_, BTreeMap<GuardId, Listing>> {
+    fn listings(&self) -> grano_proto::dep::MutexGuard<'_, BTreeMap<GuardId, Listing>> {
         if self.guards.get().is_none() {
             self.guards.set(&Arc::default());
         }

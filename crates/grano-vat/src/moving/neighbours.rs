@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 
 use grano_proto::{Following, PeerId, Resource};
 use grano_wire::{Identity, ObjectId, PublicKey};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use super::successor::{MovedLane, promise_of};
 use super::twins::{Twin, Twins};

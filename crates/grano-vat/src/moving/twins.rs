@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::call::Message;
 use crate::cap::Cap;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use grano_wire::ObjectId;
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 /// How many of its latest each call keeps.
 const PER_CALL: usize = 1024;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use grano_proto::{PeerId, ShutFeeds, moving, shutting_down};
 use grano_wire::{Error, ObjectId};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use super::token::Reach;
 use crate::gate::tenure::Tenure;

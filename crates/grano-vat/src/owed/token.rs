@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use grano_proto::effort::touch;
 use grano_proto::{PeerId, SessionId};
 use grano_wire::{Lost, ObjectId, PublicKey};
-use parking_lot::{Mutex, MutexGuard};
+use grano_proto::dep::{Mutex, MutexGuard};
 
 use crate::gate::tenure::Tenure;
 use crate::peer::Peer;

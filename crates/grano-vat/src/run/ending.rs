@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use grano_proto::PeerId;
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::run::Effect;
 use crate::vat::Tables;

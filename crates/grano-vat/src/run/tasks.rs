@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::task::{Context, Poll, Waker};
 
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 use pin_project_lite::pin_project;
 use slab::Slab;
 

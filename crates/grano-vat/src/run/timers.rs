@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::task::{Poll, Waker};
 
 use grano_wire::Time;
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::flat::Section;
 

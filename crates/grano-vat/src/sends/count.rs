@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use grano_proto::Following;
 use grano_wire::{Error, ErrorKind, Lost, Result};
-use parking_lot::{Mutex, MutexGuard};
+use grano_proto::dep::{Mutex, MutexGuard};
 
 use crate::cap::once_arc::OnceArc;
 use crate::cap::{Cap, Object};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_wire::{Error, Lost, Time};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::owed::Account;
 use crate::peer::Peer;

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano_wire::{Error, ErrorKind};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use super::{LATEST, MethodStats};
 use crate::turn;

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 
 use grano_proto::{Stake, Unstarted};
 use grano_wire::{Error, ObjectId, Result};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::call::Upstream;
 use crate::cap::once_arc::OnceArc;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use crossbeam_queue::SegQueue;
 use grano_proto::{Hand, PeerId, SessionId, WorkerId};
 use grano_wire::{Error, ObjectId, Unsent};
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::env::Env;
 use crate::mailbox::Delivery;

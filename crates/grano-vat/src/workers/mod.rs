@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 use grano_proto::interlude::Interlude;
 use grano_proto::{WorkerId, spin};
 use grano_wire::ObjectId;
-use parking_lot::{Mutex, MutexGuard};
+use grano_proto::dep::{Mutex, MutexGuard};
 
 pub(crate) use self::claims::Claims;
 pub(crate) use self::inbox::{Inbox, Mail};
@@ -79,6 +79,7 @@ impl Worker {
 
     #[inline(always)]
     pub fn lock(&self) -> MutexGuard<'_, State> {
+        grano_proto::dep::waits_for::<State>();
         self.state.try_lock().unwrap_or_else(|| self.wait())
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use grano_proto::dep::Mutex;
 
 use crate::run::schedule::ALL;
 use crate::vat::{Links, Vat};

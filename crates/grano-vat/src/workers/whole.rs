@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano_proto::{PeerId, effort};
-use parking_lot::MutexGuard;
+use grano_proto::dep::MutexGuard;
 
 use super::Worker;
 use super::trace::Standstill;
@@ -27,7 +27,9 @@ impl Vat {
         effort::next_step();
         let _standstill = self.workers.standstills.get().map(Standstill::begin);
         let (_section, first) = (Section::locked(), self.workers.first.lock());
+        grano_proto::dep::IS_IN_ORDER.set(true);
         let others = self.workers.others().map(Worker::lock).collect();
+        grano_proto::dep::IS_IN_ORDER.set(false);
         let mut whole = Whole { first, others, _standstill, _section };
         whole.gather();
         whole

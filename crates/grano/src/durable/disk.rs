@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use grano_vat::{Error, PublicKey, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use walkdir::WalkDir;
 
 use super::Services;

@@ -5,7 +5,7 @@ use std::hash::Hash;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
 /// How many slots a sweep looks at before it lets others in.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use grano_vat::{Contact, PublicKey};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use serde::{Deserialize, Serialize};
 
 const DOMAIN: &str = "grano/6/address";

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, Shared};
 use grano_vat::{Cap, Error, ErrorKind, MovedLane, Payload, PublicKey, Result, Time};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::sync::Semaphore;
 
 use super::address::Address;

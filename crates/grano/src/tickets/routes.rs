@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
 use grano_vat::{Contact, LinkId, PublicKey, Time, Vat};
-use parking_lot::{Mutex, RwLock};
+use grano_vat::dep::{Mutex, RwLock};
 
 use super::Ticket;
 use super::address::Address;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared, select_all};
 use grano_vat::{Contact, PublicKey};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 
 use super::address::Address;
 use super::routes::remember;

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use grano_vat::{Cap, Time, Vat};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::address::Address;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::select_all;
 use grano_vat::{Cap, Contact, PublicKey, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::sync::watch;
 
 use super::address::Address;

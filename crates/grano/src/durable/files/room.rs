@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use grano_vat::{Contact, Error, Payload, PublicKey, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::quota::Quota;

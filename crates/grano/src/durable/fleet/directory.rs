@@ -6,7 +6,7 @@ use std::time::UNIX_EPOCH;
 
 use data_encoding::HEXLOWER;
 use grano_vat::{Contact, PublicKey};
-use parking_lot::{Mutex, RwLock};
+use grano_vat::dep::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 

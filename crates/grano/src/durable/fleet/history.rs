@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use data_encoding::HEXLOWER;
 use grano_vat::{Contact, PublicKey};
-use parking_lot::RwLock;
+use grano_vat::dep::RwLock;
 use serde::{Deserialize, Serialize};
 
 use super::Fleet;

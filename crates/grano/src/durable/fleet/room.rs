@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use grano_vat::{Error, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use grano_vat::{Error, ErrorKind, Gate, Gates, PublicKey, Time, Vat};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::sync::Notify;
 
 use crate::durable::grants::record::GrantKey;

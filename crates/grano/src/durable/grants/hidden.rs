@@ -10,7 +10,7 @@ use grano_vat::wire::MAX_VOUCHER;
 use grano_vat::{
     BoxFuture, Call, Cap, Contact, Error, ErrorKind, Method, NO_ROOT, Payload, Result, Servant, turn,
 };
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 
 use super::logins::ListedShare;
 use super::open::unknown;

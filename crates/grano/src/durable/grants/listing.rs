@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use grano_vat::{Result, Role};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::remote::RemoteParent;

@@ -15,7 +15,7 @@ use grano_vat::{
     Call, Cap, Contact, Error, ErrorKind, Gate, Gates, Method, Notary, Payload, PublicKey, Result, SecretKey,
     Servant, Vat,
 };
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::open::unknown;

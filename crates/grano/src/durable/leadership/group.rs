@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use grano_vat::{Contact, Error, ErrorKind, PEERS_AT_ONCE, PublicKey, Result, SecretKey, Vat};
-use parking_lot::{Mutex, RwLock};
+use grano_vat::dep::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::Instant;
 

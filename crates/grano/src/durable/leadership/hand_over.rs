@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use grano_ledger::Notice;
 use grano_vat::{Drain, Error, ErrorKind, Progress, PublicKey, Result, TICK};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::Unfinished;

@@ -397,7 +397,7 @@ fn malformed() -> Error {
 
 #[cfg(test)]
 mod tests {
-    use parking_lot::Mutex;
+    use grano_vat::dep::Mutex;
 
     use super::*;
     use crate::Ref;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use grano_vat::{LONGEST_FLUSH, PublicKey, Tenure};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::time::Instant;
 
 use crate::durable::grants::TenantsNotary;

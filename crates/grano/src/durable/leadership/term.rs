@@ -10,7 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use grano_ledger::{Batch, Clock, Leadership, Lease};
 use grano_vat::{Error, ErrorKind, Gate, GateSpec, PublicKey, Result, SecretKey, Tenure, Time, Vat};
-use parking_lot::{Mutex, RwLock};
+use grano_vat::dep::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::Instant;

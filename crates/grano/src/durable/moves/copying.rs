@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use futures_util::{TryStreamExt, stream};
 use grano_ledger::Batch;
 use grano_vat::{PublicKey, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use serde_bytes::ByteBuf;
 use tokio::sync::SetOnce;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use grano_ledger::Batch;
 use grano_vat::{Contact, Error, ErrorKind, LONGEST_LAPSE, Progress, PublicKey, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, timeout};

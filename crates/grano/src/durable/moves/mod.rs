@@ -35,7 +35,7 @@ use std::sync::Arc;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, PublicKey, Result};
-use parking_lot::{Mutex, RwLock};
+use grano_vat::dep::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex as AsyncMutex, RwLock as AsyncRwLock};
 

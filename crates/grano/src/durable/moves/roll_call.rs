@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, PublicKey, Result, SecretKey};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Offer;

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Gate, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 
 use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{ObjectName, Space};

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use grano_vat::{Cap, Gate, Pause, Result, Tenure, WeakCap};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::sync::Notify;
 
 use crate::durable::leadership::term::{LeaderTerm, moved};

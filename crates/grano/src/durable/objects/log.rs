@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use futures_util::stream;
 use grano_vat::{Cap, Responder, turn};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::sync::watch;
 
 use crate::data::shape::Shape;

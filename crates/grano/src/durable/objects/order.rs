@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::future::{BoxFuture, OptionFuture};
 use grano_vat::turn::{self, LateAnswer, Output};
 use grano_vat::{Error, Result};
-use parking_lot::{Mutex, MutexGuard};
+use grano_vat::dep::{Mutex, MutexGuard};
 
 use crate::durable::objects::outbox::Outbox;
 use crate::durable::objects::parcel::{Parcel, Stake};

@@ -15,7 +15,7 @@ use grano_vat::turn::{self, WeakPromise};
 use grano_vat::{
     Call, Cap, Errand, Error, ErrorKind, Gate, Pause, Payload, Responder, Result, Task, WeakCap,
 };
-use parking_lot::{Mutex, MutexGuard};
+use grano_vat::dep::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
 use crate::durable::leadership::admission::{Admission, Place};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use grano_vat::turn::Output;
 use grano_vat::{Call, Error, ErrorKind, Payload, Responder, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 
 use crate::Peer;
 

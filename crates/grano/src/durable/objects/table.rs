@@ -8,7 +8,7 @@ use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::data::head::TABLE;

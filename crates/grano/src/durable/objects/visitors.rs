@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano_vat::{Call, Cap, Error, Gate, Result, Servant, turn};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 
 use crate::durable::objects::outbox::Outbox;
 use crate::durable::state::References;

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use grano_vat::{Cap, turn};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 
 /// How many sweeps a saved object stays loaded for after it was last used, so that a run of
 /// opens does not read it afresh each time.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use grano_ledger::Batch;
 use grano_vat::Result;
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep};

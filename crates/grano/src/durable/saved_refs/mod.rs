@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use grano_vat::{Cap, PublicKey, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use grano_ledger::Batch;
 use grano_vat::{ErrorKind, PublicKey, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::Instant;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use grano_ledger::Batch;
 use grano_vat::Result;
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 

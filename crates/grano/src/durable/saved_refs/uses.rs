@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 
 use crate::OwnedData;
 use crate::durable::leadership::group::Tenant;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use grano_vat::{Error, ErrorKind, Result};
-use parking_lot::Mutex;
+use grano_vat::dep::Mutex;
 use tokio::sync::Notify;
 
 use crate::durable::leadership::group::Tenant;
