@@ -94,9 +94,11 @@ fn nor_does_a_busy_object() {
 fn a_flooded_object_that_was_busy_once_goes_on_using_its_links_credit() {
     let mut stage = stage(1);
     let mut calls = stage.callers(GATEWAY, 1, 1, Manner::Call);
-    stage.run(2., &mut [(&mut calls, 2.)]);
-    stage.issue(&Callers::of(calls.objects.clone(), Manner::Save));
+    let save = Callers::of(calls.objects.clone(), Manner::Save);
+    stage.run(0.3, &mut [(&mut calls, 2.)]);
+    stage.issue(&save);
     stage.run(1., &mut [(&mut calls, 2.)]);
+    assert_eq!(save.served(), 1);
     let longest = longest_backlog(&mut stage, 30, &mut [(&mut calls, 2.)]);
     assert!(longest < FITS as usize / 10, "{longest} waited at the host");
 }
