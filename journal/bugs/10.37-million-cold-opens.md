@@ -8,10 +8,10 @@ and every ticket has a gate of its own. That is charged at 1,536 bytes, beside 9
 | `--release`, one run each, with host and holder in one process | Open | Of the budget, each | Peak memory |
 |---|---|---|---|
 | 100 tenants, not watched | All 1,000,000 | 96 bytes | 4.6 GB |
-| 100 tenants, watched (f3233b8d) | 599,161, then `Overloaded` | 1,680 bytes | 4.8 GB |
-| One tenant, watched | 310,696, then `Overloaded` | 1,681 bytes | 2.6 GB |
+| 100 tenants, watched (f3233b8d) | 599,161, then refused | 1,680 bytes | 4.8 GB |
+| One tenant, watched | 310,696, then refused | 1,681 bytes | 2.6 GB |
 
-The first report's program was not kept, so that it watched is inferred from its 1.8 kB for each ticket. **A wrong guess:** that every open ticket is watched. The first row showed otherwise.
+The refusal is now a `Failed`, which says that the budget has no room for exports. The first report's program was not kept, so that it watched is inferred from its 1.8 kB for each ticket. **A wrong guess:** that every open ticket is watched. The first row showed otherwise.
 
 **It is open.** By those prices a million need a `memory_budget` of about 3.6 GB, or 7 GB for one tenant. A fix would have a gate list its watched sets itself, with no task and no listeners for each. Lowering the price alone would let the memory pass the budget.
 Its expected failure is `open_tickets_fill_budget.rs`.
