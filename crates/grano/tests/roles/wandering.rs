@@ -266,7 +266,9 @@ impl Walk {
             2 => {
                 let backup = peer.begin_backup().await?.collect::<Result<Vec<_>>>()?.concat();
                 let home = self.ring.node(node);
-                home.withdraw_peer(HOSTS[host].0).await?;
+                home.withdraw_peer(HOSTS[host].0)
+                    .await?
+                    .ok_or_else(|| Error::failed("a keeper serves it"))?;
                 let (restore, end) = (
                     async || home.restore_peer().append(&backup).await?.finish().await,
                     Instant::now() + MINUTE * 5,
