@@ -1,6 +1,6 @@
 //! A drain's poll holds every worker's lock, so it visits only the tenants and senders that it has news of.
 
-use grano_vat::{Cap, Payload, Progress, Tenure};
+use grano_vat::{Cap, PEERS_AT_ONCE, Payload, Progress, TICK, Tenure};
 
 use crate::doc::keep;
 use crate::net::{GATEWAY, HOST, Net};
@@ -92,4 +92,28 @@ fn asking_and_shutting_the_senders_take_steps_of_one_size_however_many_tenants_m
         longest
     });
     assert!(!has_grown(few, many), "a step went from {few} rows to {many}");
+}
+
+#[test]
+fn a_tick_in_a_hold_stops_no_other_worker() {
+    let mut net = Net::new();
+    let (vat, tenants) = (net.nodes[HOST].vat.clone(), net.peers(HOST, 2));
+    let mut drain = vat.begin_move(Tenure::new(), &tenants);
+    drain.skip_to_hold();
+    vat.take_standstills();
+    net.wait(3 * TICK);
+    assert_eq!(vat.take_standstills().count, 0);
+}
+
+#[test]
+fn tenants_that_are_freed_together_share_the_steps_that_stop_every_worker() {
+    let mut net = Net::new();
+    let (vat, tenants) = (net.nodes[HOST].vat.clone(), net.peers(HOST, 20 * PEERS_AT_ONCE));
+    vat.remove_moved_peers(&tenants);
+    net.flow();
+    vat.take_standstills();
+    drop(tenants);
+    net.flow();
+    let steps = vat.take_standstills().count;
+    assert!((20..40).contains(&steps), "it took {steps} steps");
 }

@@ -1,5 +1,7 @@
 //! A node with two workers, each of which owns one link. Neither may wait for the other.
 
+mod clearance;
+
 use std::cell::RefCell;
 use std::thread::spawn;
 
@@ -39,9 +41,12 @@ struct Star {
 #[derive(Clone, Default)]
 struct Log(Arc<Mutex<Vec<u64>>>);
 
+/// The one name that is no method of a [`Log`].
+const UNKNOWN: &str = "unknown";
+
 impl Servant for Log {
-    fn method(&self, _: &str) -> Option<Method> {
-        Some(Method { index: 0, exclusive: false, is_async: false })
+    fn method(&self, name: &str) -> Option<Method> {
+        (name != UNKNOWN).then_some(Method { index: 0, exclusive: false, is_async: false })
     }
 
     fn call(&self, call: Call) {
@@ -210,7 +215,7 @@ fn a_frozen_worker_delays_only_its_own_links_and_objects() {
                 let own = [warm_far.call(note(0, &[])), to_free[warm].call(note(0, &[]))];
                 star.settle(&[warm]);
                 assert!(own.map(now_or_never).iter().all(|it| matches!(it, Some(Ok(_)))));
-                assert_eq!([&warm_log, &free_log, &our_log].map(Log::read), [[0]; 3]);
+                assert_eq!([&warm_log, &free_log, &our_log].map(Log::read), [&[0][..], &[0], &[0, 1]]);
             }
         });
 
@@ -242,6 +247,25 @@ fn a_share_that_needs_a_frozen_link_holds_up_only_the_object_that_it_is_sent_to(
         star.settle(&[NORTH, SOUTH]);
         assert_eq!(recipient_log.read(), [0, 1]);
     }
+}
+
+#[test]
+fn one_revoked_reference_does_not_make_the_messages_on_its_neighbours_wait_for_their_link() {
+    let (star, gate) = (Star::new(), membrane(None));
+    let ((far, log), Spoke { vat, peer, .. }) = (star.far_log(SOUTH), &star.spokes[SOUTH]);
+    let gated = peer.host(Box::new(Log::default())).through(&gate).unwrap();
+    let revoked = star.import(&star.tenant, (vat, peer), &gated);
+    let mut broken = pin!(revoked.when_broken());
+    drop(revoke(&gate));
+    star.settle(&[NORTH, SOUTH]);
+    assert!(now_or_never(broken.as_mut()).is_some());
+    assert!(star.as_owner(NORTH, || revoked.send(note(0, &[]))).is_err());
+
+    star.hub_log().1[SOUTH].send(note(0, &[])).unwrap();
+    let kept = far.clone();
+    star.while_frozen(SOUTH, move |_| kept.failure().map_or_else(|| kept.send(note(0, &[])), Err).unwrap());
+    star.settle(&[NORTH, SOUTH]);
+    assert_eq!(log.read(), [0]);
 }
 
 #[test]
