@@ -62,10 +62,11 @@ JOBS = [
     shared("simulate", "target/simulator/simulate --seeds 20000", needs=("build-simulator",)),
     shared(
         "simulate-races",
-        f"cargo build {RACES} --examples --test threads",
+        f"cargo build {RACES} --examples --test threads --test shares",
         f"cargo run {RACES} --example sabotage",
         f"cargo run {RACES} --example simulate -- --threads --seeds 4000",
         f"cargo test {RACES} --test threads",
+        f"cargo test {RACES} --test shares each_rule_is_needed",
         needs=("build-simulator",),
         nice=5,
     ),
