@@ -5,7 +5,6 @@
 use grano_proto::{Activity, PeerId, Permit, Verdict};
 use grano_wire::Time;
 
-use super::queue::MOMENT;
 use super::{Delivery, Mailbox, Source};
 use crate::cap::object::{BACKLOGGED, BUSY, PAUSED, READ};
 use crate::gate::Entered;
@@ -53,8 +52,14 @@ impl Delivery {
 
 /// Another node's message is started on its link in the same step.
 #[inline(always)]
-fn ask_link(state: &mut State, source: &Source, now: Time, activity: Activity) -> Option<Permit> {
-    match source {
+fn ask_link(state: &mut State, delivery: &Delivery, now: Time, activity: Activity) -> Option<Permit> {
+    match &delivery.source {
+        Source::Remote(_, receipt)
+            if delivery.may_start_from_afar(state, activity)
+                && let Some(permit) = state.start_from_afar(receipt, now) =>
+        {
+            Some(permit)
+        }
         Source::Remote(_, receipt) => state.start_if_clear(receipt, now, activity),
         Source::Local { .. } => Some(Permit::default()),
     }
@@ -73,7 +78,9 @@ pub(crate) fn clear_if_plain(
     let (activity, mailbox) = (tenant.activity(), &mut tenant.mailbox);
     let first = mailbox.queue.front().filter(|_| !is_draining && mailbox.is_plain())?;
     let is_last = mailbox.queue.len() == 1;
-    if !is_last && awake >= first.arrived + MOMENT || first.object().has(BUSY | PAUSED | READ | BACKLOGGED) {
+    if mailbox.patience.has_run_out(first.arrived, awake, mailbox.queue.len())
+        || first.object().has(BUSY | PAUSED | READ | BACKLOGGED)
+    {
         return None;
     }
     let entered = Entered::new(first.target.gates());
@@ -81,7 +88,7 @@ pub(crate) fn clear_if_plain(
         // An assignment would copy it twice, for the sake of dropping nothing.
         std::mem::forget(std::mem::replace(next, mailbox.pop_queue()));
         let delivery = next.as_ref()?;
-        if let Some(permit) = ask_link(state, &delivery.source, now, activity) {
+        if let Some(permit) = ask_link(state, delivery, now, activity) {
             if is_last && state.host.tenant(peer).mailbox.queue.is_empty() {
                 state.host.keep_spare(peer);
             }
