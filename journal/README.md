@@ -156,6 +156,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [One tick for a busy node](busy-tick.md)
 - [A loaded node takes longer steps](stride.md)
 - [A hot object, and a heavy link](hot-objects.md)
+- [Backlogs that keep themselves up](backlogs-that-keep-themselves-up.md)
 - [Spinning in a quick conversation](spinning.md)
 - [What the protocol's tables and frames cost](rows-and-records.md)
 - [What a send, a turn and a reply cost in the vat](replies-and-sends.md)

@@ -2,7 +2,7 @@
 
 ## The problem
 
-With the [stride](stride.md), `big-tenant` still has errors, and `rush-hour` has them in some runs of seed 9812. Most cores are idle. **Neither is fixed.**
+With the [stride](stride.md), `big-tenant` still has errors, and `rush-hour` has them in some runs of seed 9812. Most cores are idle. [A later entry](backlogs-that-keep-themselves-up.md) traces both further.
 
 Each figure is one run of a `--release` build on 32 cores. The runs are short unless they say so: 16 s, with the surge from 4 s and no fault.
 

@@ -21,7 +21,7 @@ The reports keep only a few, so that nobody is wrongly refused is not shown.
 
 **The five broken references** did not recur, and only their number was kept. Why the load collapses with cores to spare is not traced either.
 
-**Since then** its causes have been traced: [fixed windows](../three-limits-at-a-peak.md), [no bound on a backlog](../credit-for-each-link.md), [locks](../link-owners.md), and [more workers than cores](../stride.md). [A hot object and a heavy link](../hot-objects.md) are left.
+**Since then** its causes have been traced: [fixed windows](../three-limits-at-a-peak.md), [no bound on a backlog](../credit-for-each-link.md), [locks](../link-owners.md), and [more workers than cores](../stride.md). [A hot object and a heavy link](../hot-objects.md) had [eight more](../backlogs-that-keep-themselves-up.md).
 One short run of seed 7106 with no fault has had no error.
 
 **It is open.** Its expected failure is `grano-known-issues/scripts/rush_hour_collapses.py`. It needs the whole machine, so CI does not run it.

@@ -17,6 +17,8 @@ struct Far {
     net: Net,
     doc: Cap,
     steps: usize,
+    /// The host works in one of so many steps.
+    stride: usize,
     travelling: VecDeque<Vec<Packet>>,
 }
 
@@ -24,21 +26,21 @@ impl Far {
     fn new(config: &Config) -> Far {
         let mut net = Net::with(config);
         let doc = net.ask(GATEWAY, HOST, "new");
-        Far { net, doc, steps: 0, travelling: VecDeque::from_iter((0..PATH).map(|_| Vec::new())) }
+        Far { net, doc, steps: 0, stride: 1, travelling: VecDeque::from_iter((0..PATH).map(|_| Vec::new())) }
     }
 
     /// Offers 80,000 messages a second for a second, and returns how many the host started.
     fn second(&mut self, host_works: bool) -> u64 {
         let before = self.host().0;
         for _ in 0..100 {
-            let Far { net, doc, steps, travelling } = self;
+            let Far { net, doc, steps, stride, travelling } = self;
             // Some may be refused.
             (0..PER_STEP).for_each(|_| _ = doc.send(Payload::call("ping")));
             net.nodes[GATEWAY].run();
             let take = |(from, to)| Vec::from_iter(std::iter::from_fn(|| net.intercept(from, to)));
             travelling.push_back([(GATEWAY, HOST), (HOST, GATEWAY)].into_iter().flat_map(take).collect());
             travelling.pop_front().unwrap().iter().for_each(|packet| net.deliver(packet));
-            if host_works {
+            if host_works && steps.is_multiple_of(*stride) {
                 net.nodes[HOST].run();
             }
             *steps += 1;
@@ -65,6 +67,13 @@ fn a_session_carries_80_000_messages_a_second_over_160_ms() {
     let mut far = Far::new(&Config::default());
     let started = [(); 4].map(|()| far.second(true));
     assert!(started[3] >= 79_000, "{started:?}");
+}
+
+#[test]
+fn and_over_20_ms_to_a_host_that_takes_100_ms_more() {
+    let mut far = Far { stride: 10, travelling: [Vec::new()].into(), ..Far::new(&Config::default()) };
+    let started = [(); 4].map(|()| far.second(true));
+    assert!(started[1..].iter().sum::<u64>() >= 3 * 77_000, "{started:?}");
 }
 
 #[test]
