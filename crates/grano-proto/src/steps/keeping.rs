@@ -15,6 +15,7 @@ use crate::following::Following;
 use crate::host::{Described, Host, Message, MovedLane};
 use crate::ids::{Import, Lane, PeerId, SessionId, SessionSlot};
 use crate::link::chores::Chore;
+use crate::link::following::FollowingImport;
 use crate::link::lanes::Outgoing;
 use crate::link::references::Reference;
 use crate::link::state::Link;
@@ -102,6 +103,18 @@ impl<H: Host> Link<H> {
                 self.keep(s, message.number, Box::new(Kept { message, target: target.clone() }));
             }
         }
+    }
+
+    /// For a new import's first handle. Returns what that will share with the others.
+    pub(crate) fn begin_following(
+        &mut self,
+        s: SessionSlot,
+        export: ExportId,
+        name: ObjectId,
+    ) -> Arc<Following<H::Cap>> {
+        let shared = Arc::new(Following::new(name));
+        self.following.imports.insert((s, export), FollowingImport { shared: shared.clone(), handles: 1 });
+        shared
     }
 
     /// For a handle that the import in `row` has just gained. Returns what it shares with the others, if it follows.

@@ -7,11 +7,9 @@ use grano_wire::{
 
 use crate::accounts::Resource;
 use crate::errors::link_ended;
-use crate::following::Following;
 use crate::gatekeeper::Change;
 use crate::host::{Described, Hand, Host};
 use crate::ids::{Import, Lane, PeerId, SessionSlot};
-use crate::link::following::FollowingImport;
 use crate::link::incoming::Context;
 use crate::link::references::{Certified, Reference};
 use crate::link::state::Link;
@@ -219,7 +217,7 @@ impl<H: Host> Link<H> {
                             shuts,
                             spares_followers,
                         };
-                        put(&descriptor, &mut out.bytes);
+                        descriptor.put(&mut out.bytes);
                     }
                 }
             }
@@ -490,17 +488,14 @@ impl<H: Host> Link<H> {
     ) -> H::Cap {
         let sendings = u32::from(export != ExportId::ROOT);
         let (row, is_new) = self.imports.receive(s, export, sendings);
-        if is_new {
+        let following = if is_new {
             self.add_row(s, Resource::Imports);
             // Only from its first arrival on can all its messages have been kept.
-            if let Some(name) = name {
-                self.following
-                    .imports
-                    .insert((s, export), FollowingImport { shared: Following::new(name).into(), handles: 0 });
-            }
-        }
+            name.map(|name| self.begin_following(s, export, name))
+        } else {
+            self.add_following_handle(s, export, row)
+        };
         let import = Import { session: self.sessions.id(s), export, object };
-        let following = self.add_following_handle(s, export, row);
         self.host.import(&self.sessions[s].shared, import, following)
     }
 

@@ -37,7 +37,7 @@ pub(crate) const PAUSED: u64 = 4;
 /// The mailbox has a backlog for it.
 pub(crate) const BACKLOGGED: u64 = 8;
 /// Its owner has keepsakes for it.
-const KEEPSAKES: u64 = 16;
+pub(crate) const KEEPSAKES: u64 = 16;
 /// It has never had a servant. See `hollow`.
 pub(crate) const HOLLOW: u64 = 32;
 /// It has forwarded a message. See `forward::trail`.

@@ -108,7 +108,7 @@ impl Cap {
             cap = match &cap.0 {
                 Kind::Wrapped(wrapped) => &wrapped.cap,
                 Kind::Promise(promise) if let Some(next) = promise.resolution() => next,
-                Kind::Remote(remote) if !remote.follows() => return cap,
+                Kind::Remote(remote) if remote.successor().is_none() => return cap,
                 Kind::Gated(gated) if gated.following().is_none() => return cap,
                 Kind::Remote(_) | Kind::Gated(_) => return cap.end_of_moved(),
                 Kind::Object(_) | Kind::Promise(_) | Kind::Broken(_) => return cap,

@@ -11,6 +11,7 @@ use grano_proto::PeerId;
 use grano_proto::rules::Rule;
 
 use crate::cap::Cap;
+use crate::cap::object::KEEPSAKES;
 use crate::drain::Behind;
 use crate::mailbox::{Delivery, Mailbox, Source};
 use crate::owed::{Scope, Step};
@@ -73,10 +74,11 @@ impl Tables {
 
     /// See [`Host::is_too_late_for`](grano_proto::Host::is_too_late_for).
     pub(crate) fn comes_too_late(&self, object: &Cap, may_overtake: bool) -> bool {
-        let Some((_, host)) = object.hosted().filter(|_| object.follows_as().is_some()) else { return false };
+        let Some((_, host)) = object.hosted().filter(|(it, _)| it.has(KEEPSAKES)) else { return false };
         let has_cut = host.vat.has_stopped_work()
             || object.gates().tenures().any(|it| it.tenant() == Some(host.id) && it.has_stopped_work());
-        has_cut || may_overtake && self.holds(host.id) && Rule::RefuseLateHandOff.holds()
+        (has_cut || may_overtake && self.holds(host.id) && Rule::RefuseLateHandOff.holds())
+            && object.follows_as().is_some()
     }
 
     /// A one-way message that was left for the next home is starting after all, so it is owed like any other.
