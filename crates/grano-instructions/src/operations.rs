@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use grano::testing::give;
 use grano::{Bytes, Peer, Ref};
-use grano_vat::untyped::AsCap;
+use grano_vat::untyped::{AsCap, Raw};
 use grano_vat::{Gate, GateSpec, Tenure, Time};
 
 use crate::nodes::Nodes;
@@ -96,7 +96,12 @@ async fn grant(host: &Peer, holder: &Peer) -> Result<Ref<Object>> {
 async fn ledgers_grant(host: &Peer, holder: &Peer) -> Result<Ref<Object>> {
     let tenure = Tenure::new();
     tenure.extend(Time::NEVER);
-    let gate = Gate::new(GateSpec { tenure: Some(tenure), tag: 1, is_membrane: true, ..GateSpec::default() });
+    let gate = Gate::new(GateSpec {
+        tenure: Some(tenure.part(host.raw())),
+        tag: 1,
+        is_membrane: true,
+        ..GateSpec::default()
+    });
     Ok(give(host, &Ref::from_cap(host.host(Object::default()).as_cap().through(&gate)?), holder).await?)
 }
 
