@@ -152,6 +152,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [One rule for output](output-rule.md)
 - [One tick for a busy node](busy-tick.md)
 - [A loaded node takes longer steps](stride.md)
+- [Slices that grow with the backlog](slices.md)
 - [A hot object, and a heavy link](hot-objects.md)
 - [Spinning in a quick conversation](spinning.md)
 - [What the protocol's tables and frames cost](rows-and-records.md)

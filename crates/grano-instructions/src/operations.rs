@@ -76,9 +76,7 @@ impl Object {
     pub fn create_saved(&self, name: u64) -> Ref<Object> {
         let object = self.create();
         object.as_cap().set_lasting_name(&name.to_le_bytes());
-        if std::env::var("K_STAY").is_err() {
-            object.as_cap().let_follow();
-        }
+        object.as_cap().let_follow();
         object
     }
 
@@ -137,10 +135,7 @@ async fn repeat(
 ) -> Result<()> {
     let own = if operation.follows() { carols.create_saved(index as u64) } else { carols.create() }.await?;
     let follows = own.as_cap().lasting_identity() != own.as_cap().identity();
-    ensure!(
-        follows == operation.follows() || std::env::var("K_STAY").is_ok(),
-        "the reference is not of the kind that is being counted"
-    );
+    ensure!(follows == operation.follows(), "the reference is not of the kind that is being counted");
     let mut message = [0; BYTES];
     for lap in 1..=laps {
         message[..8].copy_from_slice(&(lap as u64).to_le_bytes());
