@@ -45,6 +45,7 @@ pub(crate) struct Tenant {
     /// It is in [`Cores::line`](super::Cores::line).
     pub awaits_core: bool,
     pub throttle: Option<Arc<Throttle>>,
+    pub spent: crate::timing::Spent,
     /// Set when no more turns are cleared.
     pub ending: Option<Ending>,
     /// Set when the peer has been freed. This goes once it has no work left.
@@ -217,7 +218,7 @@ pub(crate) fn forget_if_done(state: &mut State, peer: PeerId) {
         state.host.sleepers.remove(&peer);
         state.host.own_peer.take_if(|own| *own == peer);
         if is_last && let Some(vat) = state.host.vat.upgrade() {
-            crate::flat::run(move || vat.lock_all().forget_peer(peer));
+            vat.forget(peer);
         }
     }
 }
