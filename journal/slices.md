@@ -48,13 +48,14 @@ A half could not be told from a third, and would reach the callers with few in f
 
 ## Beside 0.5.0
 
-a50af31f and 0.5.0 ran in turn, 0.5.0 first. These are thousands a second. A time limit ended `oneway`, so `save` and `mint` are from 4755e86d with a half, and `tenant` from it with a third.
+a50af31f and 0.5.0 ran in turn, 0.5.0 first. These are thousands a second. A time limit cut `oneway` short. `mint` is from 4755e86d with a half, and `tenant` from it with a third.
 
 | Case | 0.5.0 | Now | Ratio of the medians |
 |---|---|---|---|
 | `cores --size 1` | 528; 521; 646 | 616; 587; 688 | 1.17 |
 | `cores --size 4` | 1,689; 1,778; 1,587 | 1,759; 1,800; 1,743 | 1.04 |
 | `tenant --size 4` | 1,296; 1,483; 1,436; 1,448 | 1,459; 1,500; 1,470; 1,596 | 1.03 |
+| `create` | 195; 226; 201 | 223; 245; 266 | 1.22 |
 | `local` | 917; 874; 879 | 904; 944; 957 | 1.07 |
 | `call` | 840; 804; 888 | 824; 872; 901 | 1.04 |
 | `call --in-flight 64` | 340; 492; 433 | 834; 743; 706 | 1.72 |
@@ -62,7 +63,7 @@ a50af31f and 0.5.0 ran in turn, 0.5.0 first. These are thousands a second. A tim
 | `share` | 116; 120; 117 | 121; 124; 118 | 1.04 |
 | `share --in-flight 64` | 98; 88; 94 | 91; 90; 87 | **0.96** |
 | `open` | 43; 38; 38 | 37; 36; 36 | **0.95** |
-| `save` | 58; 44 | 52; 46 | 0.96 |
+| `save` | 48; 48; 48 | 46; 54; 41 | **0.97** |
 | `mint` | 17; 15 | 20; 20 | 1.22 |
 
 ## References that follow
