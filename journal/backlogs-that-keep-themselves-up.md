@@ -27,9 +27,9 @@ The host's mailboxes were empty meanwhile, and its workers 70 to 80% busy. So th
 |---|---|---|
 | Windows were sized by the *quickest* echo. Two nodes at a [stride](stride.md) add 15 to 25 ms to that. | A session sat at 1 MiB while its link had credit to spare. In a model, a link of 2 ms whose credit takes 17 kept its host 13% busy. | A link's window covers the usual echo, and a session's 25 ms more than the path. |
 | A window followed the last ticks' pace, and halved at any standing queue. | A stall of 0.3 s took one from 9,800 to 1,200. It then grew by a third in a tick, with 70,000 waiting and the host idle. | It remembers its best pace, and loses only the queue that stood. Credit comes in lumps of 2.5 ms while it is short. |
-| An object that had been busy once counted as busy until its backlog ended. | A helper thread met a method of 3 µs. From then on each message took its link's lock to give its credit back, so 20,000 to 58,000 gathered, and the messages that still counted stalled behind them. | Messages move there only while it is found busy. |
+| An object that had been busy once counted as busy until its backlog ended. | Probably a helper thread met a method of 3 µs. From then on each message took its link's lock to give its credit back, so 20,000 to 58,000 gathered, and the messages that still counted stalled behind them. | Messages move there only while it is found busy. |
 | A hot object's worker took each message's link twice, and did all that was in its tray. | It waited for 10 to 19% of its time. | [Clearances](#clearances). |
-| One revoked import made every one-way message of its session take the link's lock, for good. | With call stacks, half of the waits for links were one-way messages'. | Only an import that a table of 16,384 counts may have broken. |
+| One revoked import made every one-way message of its session take the link's lock, for good. | With call stacks, over half of the waits for links were one-way messages'. That run also had refusals, which do the same, so this cause is from reading. | Only an import that a table of 16,384 counts may have broken. |
 | Waits for locks are not load, so a worker that waited was never full. | In `rush-hour` the worker with the generator's tasks had no idle time, 20% of waits, and no help. | They count when tasks move among the workers that are at work. They still bring in none. |
 | Every queue was sorted after 5 ms, which on a full node is always. | About 13% of the hot core of `hot-server`. | Only a queue that is itself 2.5 ms of work, or any after 40 ms. |
 | Each waiting lane was a row in a sorted map. | See above. | It is in a hash table. |
@@ -86,11 +86,11 @@ Its p99 with no surge is 53 to 130 ms, which is a loss on its path.
 ## What stands in the way
 
 **Both large workloads still failed** with 9f4c39b6, in short runs on 24 cores that others' tests also used: threads waited for a core for up to 2.6 s in a second.
-`big-tenant` (seed 55204) had no error for the surge's first seven seconds, and then 93,252. `rush-hour` (seed 9812) had 810,213. That run showed the revoked import and the worker with no help.
+`big-tenant` (seed 55204) had no error for the surge's first seven seconds, and then 93,252. `rush-hour` (seed 9812) had 810,213. That run led to the revoked import and the worker with no help.
 **Those two were mended afterwards (6b706aff), and neither workload has been run since.**
 
 - One object runs on one core, at about 4.3 µs a message with the rest of its worker's work. Its queue is still sorted, which is about a tenth of that.
-- One link is read and written by one worker. A call with a promise, and handing an import to a neighbour, still wait for it. They were a third of the waits.
+- One link is read and written by one worker. A call with a promise, and handing an import to a neighbour, still wait for it. They were a fifth of the waits.
 - After a refusal, a session's one-way messages take the link's lock until one is accepted.
 - A slow tenant's quota comes once in a tick, so its messages come in bursts, and its host idles between them on a long path.
 - What waits behind a lost batch gets its credit back, and then joins its object's queue uncounted.
