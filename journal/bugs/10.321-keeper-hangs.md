@@ -12,7 +12,7 @@ The checker counted 35,106 objects that were freed late or never. Four earlier r
 
 **To find it,** run that build and seed with `--trace`. When a node's `trace-N` in the run's folder is 7 s old, take all its threads' stacks with a debugger.
 
-**A search of lock orders found no cycle.** e2c78bff records each wait for a mutex of grano-proto, grano-vat, `durable` or `tickets`, with the kinds that the thread then holds. It ran under 907 tests with the simulator's. A later form also noted each place in the code, under 1,194 tests.
+**A search of lock orders found no cycle.** e2c78bff records each wait for a mutex of grano-proto, grano-vat, `durable` or `tickets`, with the kinds that the thread then holds. It ran under 907 tests with the simulator's. e69bef52 also noted each place in the code, under 1,194 tests.
 Four places take a promise's lock under a worker's, against the order. Each has just made that promise. In the one that has already shown it to a task, that task takes no worker's lock under the promise's. No two links were held at once, and no two workers outside `lock_all`.
 
 That says nothing of paths that no test takes, of read-write locks, of grano-runtime's locks, or of loops. The hang did not come in nine more full runs, two of which collapsed.
