@@ -38,6 +38,16 @@ Seed 55400, one run each. "Held up" are the calls and shares that took 200 ms lo
 | With that and the shared search | 0.52, 1.18 s | 1.06, 2.85 s | 1,571, 2.16 s | 20 |
 | The same with no probes, which is a lighter workload | 0.60, 1.32 s | 0.93, 1.51 s | 1,688, 1.29 s | 0 |
 
+With the sparing too (e3cd599a), on new seeds. The old build was not run on the second.
+
+| Build, seed | Calls, p99 and longest | Shares, p99 and longest | Held up: count, p99 | Refused |
+|---|---|---|---|---|
+| Before, 55401 | 1.06, 2.37 s | 2.56, 5.07 s | 2,550, 3.93 s | 0 |
+| After, 55401 | 0.57, 1.27 s | 1.54, 3.88 s | 1,652, 3.18 s | 0 |
+| After, 55402 | 0.52, 1.16 s | 0.95, 1.61 s | 1,580, 1.31 s | 0 |
+
+The old build refused nothing on that seed either, so only the staged test shows what sparing gains.
+
 **Costs.** In a hurried hold, the node's own tasks and other tenants are refused at the leaving tenants 0.8 s sooner, just before their references break. A newcomer with one-way messages on a promise has 0.2 s to say so, where she had 1 s. A later one is lost and counted, unless its target follows.
 
 ## What stands in the way
