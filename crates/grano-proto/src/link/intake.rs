@@ -15,6 +15,8 @@ use crate::slab::{Hasher, Map};
 
 /// A host that is behind keeps this much work waiting, so that it does not idle while credit travels.
 const SHORT_WAIT: Duration = Duration::from_millis(5);
+/// Credit is given for the time that echoes take beyond the round trip, up to this. More would be the host's own queue.
+const LONGEST_LAG: Duration = Duration::from_millis(15);
 /// A longer round trip is not made up for.
 const LONGEST_PATH: Duration = Duration::from_secs(1);
 /// A link keeps to a small part of the pool for this many ticks after its host was behind, or all that waits at its
@@ -30,6 +32,7 @@ const QUEUED_TICKS: u8 = 3;
 const OVERDRAFT: u64 = 1 << 16;
 /// Credit joins a batch that is going anyway this many times as often as it would leave alone.
 const RIDES_IN_LUMP: u64 = 4;
+const LEAST_LUMP: u32 = FIRST_CREDIT / 4;
 
 /// How news of credit would travel.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,9 +100,15 @@ pub struct Intake {
     /// [`Self::taken`] at the last tick, and about how much a tick adds.
     taken_before: u64,
     pace: u32,
+    /// The most that this has been lately. A stall must not cost the link its pace, which it would be slow to earn again.
+    best_pace: u32,
+    /// The window at the last tick, less the queue that stood throughout that.
+    trimmed: u32,
     /// The quickest echo of late, and of this tick.
     round_trip: Duration,
     quickest: Duration,
+    /// How much longer an echo usually takes, since loaded nodes read and send in long steps.
+    lag: Duration,
     told: Admission,
     /// No sender who has kept to what she was told has sent more.
     most_told: u64,
@@ -128,8 +137,11 @@ impl Intake {
             floor: 0,
             taken_before: 0,
             pace: 0,
+            best_pace: 0,
+            trimmed: 0,
             round_trip: LONGEST_PATH,
             quickest: Duration::MAX,
+            lag: Duration::ZERO,
             told: Admission {
                 limit: FIRST_CREDIT.into(),
                 reserve: FIRST_CREDIT / 2,
@@ -147,7 +159,7 @@ impl Intake {
     /// Whether a tick would change nothing.
     pub fn is_at_rest(&self) -> bool {
         self.arrived == self.taken_before
-            && self.pace == 0
+            && self.best_pace == 0
             && self.parts.is_empty()
             && self.queued.1 == 0
             && self.wary_ticks == 0
@@ -167,6 +179,10 @@ impl Intake {
     #[inline]
     pub fn note_echo(&mut self, age: Duration) {
         self.quickest = self.quickest.min(age);
+        // A link at rest earns nothing by it.
+        if self.pace > 0 {
+            self.lag = (self.lag * 7 + age.saturating_sub(self.path()).min(LONGEST_LAG)) / 8;
+        }
     }
 
     /// Call it every tick. A path may get longer, but the host's own queue must not pass for that.
@@ -256,15 +272,19 @@ impl Intake {
         self.floor.min(FIRST_CREDIT)
     }
 
-    /// What the link may have waiting here and on its way. While the host keeps up, that lets its pace double.
+    /// What the link may have waiting here and on its way.
     fn window(&self) -> u32 {
-        let path = self.path();
         if self.is_behind {
-            return self.least_floor() + self.work(self.pace.into(), path);
+            return self.trimmed.max(self.least_floor() + self.work(self.pace.into(), self.path()));
         }
-        let pace = u64::from(self.pace).max(self.taken().saturating_sub(self.taken_before));
         let floor = if self.wary_ticks > 0 { self.least_floor() } else { self.floor };
-        floor.saturating_add(self.work(2 * pace, path))
+        floor.saturating_add(self.room_to_grow())
+    }
+
+    /// What lets its pace double, or soon be what it was.
+    fn room_to_grow(&self) -> u32 {
+        let pace = u64::from(self.pace).max(self.taken().saturating_sub(self.taken_before));
+        self.work((2 * pace).max(u64::from(self.best_pace) * 3 / 2), self.path() + self.lag)
     }
 
     /// What to tell the sender, if that is worth a frame. `floor` is the link's part of the pool.
@@ -272,8 +292,12 @@ impl Intake {
         self.floor = floor;
         self.most_loose = if self.wary_ticks > 0 || self.has_slow { 0 } else { floor / 16 };
         let (taken, window) = (self.taken(), self.window());
-        let (limit, lump) = (taken + u64::from(window), u64::from(window.div_ceil(4)));
-        let (is_short, small_lump) = (self.queued.1 > 0, lump.div_ceil(RIDES_IN_LUMP));
+        let (limit, is_short) = (taken + u64::from(window), self.queued.1 > 0);
+        // What waits at the sender comes in the lumps that its credit does, and a large one would pass for a backlog.
+        let largest =
+            if is_short { LEAST_LUMP + self.work(self.pace.into(), Duration::ZERO) / 2 } else { u32::MAX };
+        let lump = u64::from(window.div_ceil(4).min(largest));
+        let small_lump = lump.div_ceil(RIDES_IN_LUMP);
         let has_grown = match passage {
             Passage::Alone => limit >= self.told.limit + lump && (is_short || self.arrived >= self.wanted_at),
             Passage::InBatch => limit >= self.told.limit + small_lump,
@@ -300,7 +324,10 @@ impl Intake {
     /// of credit.
     pub fn tick(&mut self, quotas: &mut Vec<(SessionId, Option<Quota>)>) -> Option<Demand> {
         let taken = self.taken().saturating_sub(self.taken_before).min(u32::MAX as u64 / 64) as u32;
+        let earned = self.least_floor().saturating_add(self.room_to_grow());
+        self.trimmed = self.window().min(earned).saturating_sub(self.low_water);
         self.pace = (self.pace + taken) / 2;
+        self.best_pace = self.pace.max(self.best_pace - self.best_pace.div_ceil(8));
         let tight = self.least_floor() + self.work(self.pace.into(), Duration::ZERO);
         self.is_behind = self.low_water > tight / 4;
         let slack = if self.wary_ticks > 0 { self.slack.saturating_sub(taken / 2) } else { self.waiting };
@@ -347,3 +374,6 @@ impl Intake {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
