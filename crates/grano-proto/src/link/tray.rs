@@ -69,8 +69,16 @@ pub struct Clearance {
 
 /// What a link must know of a start under its clearance, before it says that a message has not started.
 pub enum Note {
-    Call(u64),
+    /// With its object, which a piped call learns only once it has been adopted.
+    Call(u64, ObjectId),
     Send(SessionId),
+}
+
+impl Note {
+    #[inline]
+    pub fn of(receipt: &Receipt) -> Note {
+        if receipt.is_call { Note::Call(receipt.number, receipt.object) } else { Note::Send(receipt.session) }
+    }
 }
 
 /// Room for so many is kept, so that it need not grow again for each of its owner's turns.

@@ -79,7 +79,7 @@ impl<H: Host> Endpoint<H> {
     pub fn clear_from_afar(&mut self, receipt: &Receipt, now: Time) -> bool {
         let Some(mut cleared) = self.cleared(receipt, now) else { return false };
         if receipt.is_call {
-            cleared.note(Note::Call(receipt.number));
+            cleared.note(Note::of(receipt));
         }
         true
     }
@@ -88,7 +88,7 @@ impl<H: Host> Endpoint<H> {
     pub fn start_from_afar(&mut self, receipt: &Receipt, now: Time) -> Option<Permit> {
         let mut cleared = self.cleared(receipt, now)?;
         mark("a message started under its link's clearance");
-        cleared.note(if receipt.is_call { Note::Call(receipt.number) } else { Note::Send(receipt.session) });
+        cleared.note(Note::of(receipt));
         let is_first = cleared.put(Left::NotedStart(Receipt { options: None, ..*receipt }));
         let permit = self.node.disturbances.permit(cleared.until);
         drop(cleared);

@@ -103,7 +103,12 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn on_cancel(&mut self, question: u64) {
-        if self.answers.get(question).is_some_and(|it| matches!(it.progress, Progress::Queued)) {
+        // One that counts as running may have been set aside since it was cleared.
+        if self
+            .answers
+            .get(question)
+            .is_some_and(|it| matches!(it.progress, Progress::Queued | Progress::Running(_)))
+        {
             self.withdraw_clearance();
         }
         let Some(answer) = self.answers.get_mut(question).filter(|it| it.object.is_some()) else {

@@ -84,12 +84,11 @@ impl<H: Host> Link<H> {
     pub(crate) fn take_note(&mut self, note: Note) {
         match note {
             Note::Send(session) => self.begin_deciding(session),
-            Note::Call(number) => {
-                if let Some(Answer { progress: progress @ Progress::Queued, session, .. }) =
-                    self.answers.get_mut(number)
+            Note::Call(number, object) => {
+                if let Some(answer @ Answer { progress: Progress::Queued, .. }) = self.answers.get_mut(number)
                 {
-                    *progress = Progress::Running(None);
-                    self.sessions[*session].running.start();
+                    (answer.progress, answer.object) = (Progress::Running(None), Some(object));
+                    self.sessions[answer.session].running.start();
                 }
             }
         }

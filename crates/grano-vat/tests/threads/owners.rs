@@ -32,6 +32,7 @@ struct Spoke {
 }
 
 struct Star {
+    clock: Arc<Clock>,
     hub: Arc<Vat>,
     tenant: Arc<Peer>,
     spokes: [Spoke; 2],
@@ -107,7 +108,7 @@ impl Star {
             as_worker(owner, || hub.links().carry(answering));
             Spoke { vat, peer, owner, at_hub: (answering, down.into()), at_spoke: (dialled, up.into()) }
         });
-        Arc::new(Star { hub, tenant, spokes })
+        Arc::new(Star { clock, hub, tenant, spokes })
     }
 
     fn as_owner<R>(&self, side: usize, work: impl FnOnce() -> R) -> R {

@@ -92,3 +92,102 @@ fn nothing_starts_once_its_link_has_ended() {
     run_north(&star);
     assert_eq!(log.read(), [0]);
 }
+
+#[test]
+fn nothing_starts_once_its_links_lease_has_lapsed() {
+    let star = Star::new();
+    let (south, log) = claimed(&star);
+    south.send(note(1, &[])).unwrap();
+    star.read(SOUTH);
+    star.clock.0.fetch_add(star.hub.config().lease.as_nanos() as u64, SeqCst);
+    run_north(&star);
+    assert_eq!(log.read(), []);
+}
+
+/// The south's reference to an object behind `gate`. The worker on `side` has claimed that, with message 0 waiting.
+fn claimed_behind(star: &Star, object: &Cap, gate: &Arc<Gate>, side: usize) -> Cap {
+    let import = |side: usize, cap| star.import(&star.spokes[side].peer, (&star.hub, &star.tenant), cap);
+    let gated = object.through(gate).unwrap();
+    let (plain, south) = (import(side, object), import(SOUTH, &gated));
+    plain.send(note(0, &[])).unwrap();
+    star.read(side);
+    south
+}
+
+#[test]
+fn nothing_starts_once_a_revocation_has_returned() {
+    let (star, log, gate) = (Star::new(), Log::default(), membrane(None));
+    let south = claimed_behind(&star, &star.tenant.host(Box::new(log.clone())), &gate, NORTH);
+    let reply = south.call(note(1, &[]));
+    south.send(note(2, &[])).unwrap();
+    star.read(SOUTH);
+    assert!(!is_pending(&mut revoke(&gate)));
+    star.settle(&[NORTH, SOUTH]);
+    assert_eq!((now_or_never(reply).unwrap().unwrap_err().kind(), log.read()), (ErrorKind::Revoked, vec![0]));
+}
+
+#[test]
+fn a_call_that_is_cancelled_while_it_waits_for_a_ledgers_lease_never_starts() {
+    for side in [SOUTH, NORTH] {
+        let (star, log, tenure) = (Star::new(), Log::default(), Tenure::new());
+        let gate = Gate::new(GateSpec { tenure: Some(tenure.clone()), ..GateSpec::default() });
+        let south = claimed_behind(&star, &star.tenant.host(Box::new(log.clone())), &gate, side);
+        let (reply, calls) = turn::with_options(Default::default(), || south.call(note(1, &[])));
+        star.settle(&[SOUTH, NORTH]);
+        calls[0].cancel();
+        star.settle(&[SOUTH, NORTH]);
+        tenure.extend(Time::NEVER);
+        star.hub.tick();
+        star.settle(&[NORTH, SOUTH]);
+        let outcome = now_or_never(reply).unwrap().map(drop).map_err(|error| error.kind());
+        assert_eq!((outcome, log.read()), (Err(ErrorKind::Cancelled), vec![0]), "at worker {side}");
+    }
+}
+
+/// Answers no call.
+struct Mute(Arc<Mutex<Vec<Call>>>);
+
+impl Servant for Mute {
+    fn method(&self, _: &str) -> Option<Method> {
+        Some(Method { index: 0, exclusive: false, is_async: false })
+    }
+
+    fn call(&self, call: Call) {
+        self.0.lock().push(call);
+    }
+}
+
+#[test]
+fn a_piped_call_that_is_running_at_a_move_is_not_sent_to_the_next_home() {
+    for side in [SOUTH, NORTH] {
+        let (star, started) = (Star::new(), Arc::<Mutex<Vec<Call>>>::default());
+        let Spoke { vat, peer, .. } = &star.spokes[SOUTH];
+        // The next home answers whatever reaches it.
+        vat.follow_moves_with(|holder, _, _, lanes| {
+            lanes.into_iter().for_each(|lane| lane.resolve(vec![holder.host(Box::new(Log::default()))]));
+        });
+        let object = star.tenant.host(Box::new(Mute(started.clone())));
+        object.set_lasting_name(b"mute");
+        object.let_follow();
+        let tenure = Some(tenure_until(Time::NEVER).part(&star.tenant));
+        let gate = Gate::new(GateSpec { tenure, ..GateSpec::default() });
+        let _held = claimed_behind(&star, &object, &gate, side);
+
+        let (offers, offered) = mpsc::channel();
+        offers.send(object.through(&gate).unwrap()).unwrap();
+        star.tenant.set_root(star.tenant.host(Box::new(Door(Mutex::new(offered)))));
+        let promise =
+            peer.root_of(&star.hub.contact(), star.tenant.key()).call_for_cap(Payload::call("next"));
+        let reply = promise.call(note(1, &[]));
+        star.settle(&[SOUTH]);
+        star.settle(&[NORTH, SOUTH]);
+        assert_eq!(started.lock().len(), 2);
+
+        let mut holders = star.tenant.make_passes(Vec::new(), |_, _| Some(vec![0]));
+        holders.tell(b"elsewhere");
+        assert!(holders.is_empty());
+        star.settle(&[SOUTH, NORTH]);
+        let outcome = now_or_never(reply).unwrap().map(drop).map_err(|error| error.kind());
+        assert_eq!(outcome, Err(ErrorKind::Interrupted), "at worker {side}");
+    }
+}
