@@ -339,7 +339,7 @@ impl<H: Host> Link<H> {
         let error = match self.answers.get_mut(receipt.number) {
             _ if !Rule::CheckCancelled.holds() => return Verdict::Run,
             None => return Verdict::Drop,
-            Some(Answer { progress: Progress::Cancelled, .. }) => cancelled(),
+            Some(Answer { progress: Progress::Cancelled | Progress::GivenUp, .. }) => cancelled(),
             Some(_) if receipt.is_late(now) => too_late(),
             Some(_) if is_choked => {
                 mark("a call waited for its session's replies to leave");

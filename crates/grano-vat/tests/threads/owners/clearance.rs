@@ -144,6 +144,25 @@ fn a_call_that_is_cancelled_while_it_waits_for_a_ledgers_lease_never_starts() {
     }
 }
 
+#[test]
+fn nor_does_one_that_is_given_up_with_a_message_piped_on_it() {
+    for side in [SOUTH, NORTH] {
+        let (star, log, tenure) = (Star::new(), Log::default(), Tenure::new());
+        let gate = Gate::new(GateSpec { tenure: Some(tenure.clone()), ..GateSpec::default() });
+        let south = claimed_behind(&star, &star.tenant.host(Box::new(log.clone())), &gate, side);
+        let (promise, calls) = turn::with_options(Default::default(), || south.call_for_cap(note(1, &[])));
+        let piped = promise.call(note(2, &[]));
+        star.settle(&[SOUTH, NORTH]);
+        calls[0].give_up();
+        star.settle(&[SOUTH, NORTH]);
+        tenure.extend(Time::NEVER);
+        star.hub.tick();
+        star.settle(&[NORTH, SOUTH]);
+        assert!(now_or_never(piped).unwrap().is_err());
+        assert_eq!(log.read(), [0], "at worker {side}");
+    }
+}
+
 /// Answers no call.
 struct Mute(Arc<Mutex<Vec<Call>>>);
 
