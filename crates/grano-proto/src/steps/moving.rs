@@ -116,6 +116,8 @@ impl<H: Host> Link<H> {
     }
 
     fn interrupt_calls(&mut self, s: SessionSlot, objects: &BTreeSet<ObjectId>) {
+        // Some may only have been cleared, and then set aside.
+        self.withdraw_clearance();
         for question in self.answers.numbers(s, &mut self.sessions) {
             if self.answers.get(question).is_some_and(|it| {
                 matches!(it.progress, Progress::Running(_) | Progress::Cancelled)
