@@ -44,7 +44,7 @@ use crate::link::shutters::Shutters;
 use crate::link::starts::{LastBatches, Sent, Words};
 use crate::link::suspensions::Suspensions;
 use crate::link::sweeps::Sweeps;
-use crate::link::tray::Tray;
+use crate::link::tray::{Clearing, Tray};
 use crate::link::turns::{Lanes, Lap};
 use crate::link::uploads::Uploads;
 use crate::link::warnings::Warnings;
@@ -59,7 +59,6 @@ use crate::shared::directory::{MAX_HINTS, usable_hints};
 use crate::shared::room::Crowding;
 use crate::shared::rota::Rest;
 use crate::stats::Stats;
-use crate::steps::clearance::Clearing;
 use crate::tab::Charge;
 
 /// How long an ended link stays for the sake of its goodbye.

@@ -67,6 +67,15 @@ pub struct Clearance {
     pub until: Time,
 }
 
+/// The link's own side of its clearance.
+#[derive(Default)]
+pub struct Clearing {
+    /// The highest number among the messages that have arrived.
+    pub highest: u64,
+    /// The tray may have a clearance.
+    pub is_given: bool,
+}
+
 /// What a link must know of a start under its clearance, before it says that a message has not started.
 pub enum Note {
     Call(u64),

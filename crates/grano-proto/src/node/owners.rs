@@ -73,9 +73,9 @@ impl<H: Host> Endpoint<H> {
         self.host.wake(owner);
     }
 
-    /// Like [`Self::clear`], but only for a message that its link has [cleared in advance](crate::steps::clearance).
+    /// Like [`Self::clear`], but only for a message that its link has cleared in advance.
     ///
-    /// Nothing here [slows](crate::session::running) calls that a busy peer answers late, so it must not be one of those.
+    /// Nothing here slows calls that a busy peer answers late, so it must not be one of those.
     pub fn clear_from_afar(&mut self, receipt: &Receipt, now: Time) -> bool {
         let Some(mut cleared) = self.cleared(receipt, now) else { return false };
         if receipt.is_call {

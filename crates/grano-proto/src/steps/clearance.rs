@@ -13,14 +13,6 @@ use crate::receipt::Receipt;
 use crate::rules::{Rule, mark};
 use crate::session::answers::{Answer, Progress};
 
-#[derive(Default)]
-pub struct Clearing {
-    /// The highest number among the messages that have arrived.
-    pub highest: u64,
-    /// The tray may have a clearance.
-    pub is_given: bool,
-}
-
 impl Receipt {
     /// Whether only what concerns its whole link or session could hold it back, apart from a deadline.
     #[inline]
