@@ -118,3 +118,7 @@ This is **one run** with the same faults, of 0645e641's `--release` build, on 50
 - **It is the first run with these faults that passes.**
 - **One machine was in 81% of the slowest shares.** Node 13 is the second busiest of those with one core, and its host took 56% of that core.
 - **Victims fail twice.** After the kills at 14 s their errors had ended by 18 s, and those of the paused region by 44 s, long before their homes were back. Then up to 8% failed again, from 26 to 33 s and from 53 to 67 s. That is when the ledgers go home, which breaks each reference to an object that a keeper had in memory.
+
+## The release beside 0.5.0
+
+The question: on one set of small machines, is the release's calm p99 half of 0.5.0's, and do its changes to credit and to hand-backs still give no error under those faults? Machines differ more from set to set than builds do, so the two must take turns.
