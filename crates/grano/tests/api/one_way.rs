@@ -212,6 +212,39 @@ async fn a_neighbour_who_is_given_a_broken_reference_does_not_get_its_counts() -
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_neighbour_who_is_given_a_revoked_reference_as_its_link_ends_does_not_get_its_counts() -> Result<()>
+{
+    let it = scene(false).await?;
+    let (bob, key) = (it.hers.transient_peer(), it.network.key());
+    let clerk = give(&bob, &bob.host(Clerk), &it.alice).await?;
+    let host = it.network.node(Node::builder().key(key.clone())).await?;
+    let dave = host.transient_peer();
+    let (shared, revoker) = dave.host(Log::default()).revocable()?;
+    let log = give(&dave, &shared, &it.alice).await?;
+    clog(&log).await?;
+    revoker.revoke().await;
+    sleep(SECOND).await;
+    assert_eq!(log.broken().await.lost(), lost(5, 0));
+
+    // The restart ends the link at once, but its sessions fail only once the old process can start nothing.
+    it.network.isolate(&host);
+    drop((host, dave, shared, revoker));
+    sleep(SECOND).await;
+    it.network.heal();
+    let successor = it.network.node(Node::builder().key(key)).await?;
+    let restarted = successor.transient_peer();
+    let greeter = restarted.host(Clerk);
+    let hand_on = async {
+        for _ in 0..150 {
+            assert_eq!(clerk.losses(&log).await?, 0);
+            sleep(SECOND / 10).await;
+        }
+        Ok(())
+    };
+    tokio::join!(give(&restarted, &greeter, &it.alice), hand_on).1
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_promise_counts_what_was_sent_on_it_and_passes_that_to_its_object() -> Result<()> {
     for is_neighbour in [false, true] {
         let it = scene(is_neighbour).await?;
