@@ -2,13 +2,16 @@
 // handshake that hangs must give way to those behind it. None is forbidden to dial.
 //
 // But it may only be waiting in the proxy's queue, as after a restart under many pages. The proxy then works for each
-// one that has been given up too, so patience doubles with each miss until it outlasts the queue.
+// one that has been given up too, so a page can afford very few. Each URL gets one early turn, in case the others hang.
+// From then on its patience grows with every miss of the page, since the queue is the same for all.
 
 /** The least that one waits for those ahead, and how long before any has ended. */
 const TURN_MS = 1000;
 const FIRST_TURN_MS = 4000;
 /** The same when none waits behind it. */
 const ALONE_MS = 8000;
+/** Every page's miss lengthens the queue, so a patience that only doubles is slow to overtake it. */
+const GROWTH = 4;
 const LONGEST_WAIT_MS = 60_000;
 const MEMORY_MS = 2 * LONGEST_WAIT_MS;
 /** Chromium puts each dial off by up to 5 s, once this many have lately been made for each that opened. */
@@ -27,7 +30,9 @@ let line: Handshake[] = [];
 /** Twice what the last handshake took, and when the line last moved. */
 let turnMs = FIRST_TURN_MS;
 let movedAt = 0;
-const misses = new Map<string, { count: number; at: number }>();
+/** When each URL missed its turn, unless it has opened since. And how many turns they have missed between them. */
+const missedAt = new Map<string, number>();
+let misses = 0;
 let dials: { at: number; hasOpened: boolean }[] = [];
 
 export function joinLine(socket: WebSocket, isUrgent: boolean): void {
@@ -38,8 +43,11 @@ export function joinLine(socket: WebSocket, isUrgent: boolean): void {
   socket.addEventListener('open', () => {
     dial.hasOpened = true;
     const now = performance.now();
-    misses.delete(socket.url);
-    turnMs = Math.min(Math.max(2 * (now - Math.max(dialledAt, movedAt)), TURN_MS, turnMs / 4), FIRST_TURN_MS);
+    missedAt.delete(socket.url);
+    const tookMs = now - Math.max(dialledAt, movedAt);
+    // The proxy has no queue now.
+    if (tookMs < TURN_MS) misses = Math.min(misses, 1);
+    turnMs = Math.min(Math.max(2 * tookMs, TURN_MS, turnMs / 4), FIRST_TURN_MS);
     movedAt = now;
     for (const behind of line) behind.waitsSince = now;
   });
@@ -53,7 +61,12 @@ export function longestHandshakeMs(): number {
 
 /** Closes a socket that has taken too long. */
 export function giveUp(socket: WebSocket): void {
-  if (isOpening(socket)) misses.set(socket.url, { count: missesOf(socket) + 1, at: performance.now() });
+  const { port } = new URL(socket.url);
+  // Only the first on its port has surely had a turn.
+  if (line.find((it) => isOpening(it.socket) && it.url.port === port)?.socket === socket) {
+    misses = missedAt.size > 0 ? misses + 1 : 1;
+    missedAt.set(socket.url, performance.now());
+  }
   socket.close();
 }
 
@@ -64,7 +77,7 @@ export function isOverdue(socket: WebSocket, ms: number): boolean {
 
 export function makeWay(): void {
   const now = performance.now();
-  for (const [url, { at }] of misses) if (now - at > MEMORY_MS) misses.delete(url);
+  for (const [url, at] of missedAt) if (now - at > MEMORY_MS) missedAt.delete(url);
   line = line.filter(({ socket }) => isOpening(socket));
   for (const [place, waiter] of line.entries()) {
     const hasHadTurn = (it: Handshake) =>
@@ -72,7 +85,8 @@ export function makeWay(): void {
     const ahead = line
       .slice(0, place)
       .filter((it) => isOpening(it.socket) && mayHoldUp(it, waiter) && hasHadTurn(it));
-    for (const { socket } of ahead) giveUp(socket);
+    // Last first, or each would seem to have had a turn.
+    for (const { socket } of ahead.reverse()) giveUp(socket);
     if (ahead.length === 0) continue;
     movedAt = now;
     for (const behind of line.slice(place + 1)) behind.waitsSince = now;
@@ -81,16 +95,12 @@ export function makeWay(): void {
 
 /** Another name may as well be another machine, whose handshake is only slow. */
 function mayHoldUp({ url, socket }: Handshake, waiter: Handshake): boolean {
-  const isWorthIt = url.host === waiter.url.host || waiter.isUrgent || missesOf(socket) > 0;
+  const isWorthIt = url.host === waiter.url.host || waiter.isUrgent || missedAt.has(socket.url);
   return url.port === waiter.url.port && isWorthIt;
 }
 
-function missesOf(socket: WebSocket): number {
-  return misses.get(socket.url)?.count ?? 0;
-}
-
 function patience(socket: WebSocket, firstMs: number): number {
-  return Math.min(firstMs * 2 ** missesOf(socket), LONGEST_WAIT_MS);
+  return missedAt.has(socket.url) ? Math.min(firstMs * GROWTH ** misses, LONGEST_WAIT_MS) : firstMs;
 }
 
 export function isOpening(socket: WebSocket): boolean {
