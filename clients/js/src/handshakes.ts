@@ -70,9 +70,11 @@ export function giveUp(socket: WebSocket): void {
   socket.close();
 }
 
-/** Whether a socket that has been opening for `ms` has taken too long, though it holds up no other. */
+/** Whether a socket that has been opening for `ms` has taken too long. If it holds others up, they decide. */
 export function isOverdue(socket: WebSocket, ms: number): boolean {
-  return ms > patience(socket, ALONE_MS);
+  if (ms <= patience(socket, ALONE_MS)) return false;
+  const [own, ...behind] = line.slice(line.findIndex((it) => it.socket === socket));
+  return !behind.some((it) => own && isOpening(it.socket) && mayHoldUp(own, it));
 }
 
 export function makeWay(): void {

@@ -47,6 +47,7 @@ class Socket extends EventTarget {
 class Front {
   now = 0;
   dials = 0;
+  pausedUntil = 0;
   readonly queue: Socket[] = [];
   readonly hung = new Set<string>();
   #spentMs = 0;
@@ -55,6 +56,7 @@ class Front {
 
   step(): void {
     this.now += STEP_MS;
+    if (this.now < this.pausedUntil) return;
     this.#spentMs = this.queue.length > 0 ? this.#spentMs + STEP_MS : 0;
     for (; this.#spentMs >= this.handshakeMs; this.#spentMs -= this.handshakeMs) {
       const socket = this.queue.shift();
@@ -174,4 +176,14 @@ test('or if it missed many in an outage that is over', () => {
   page.drop();
   front.hung.add(HOME);
   assert(page.run([HOME, KEEPER], KEEPER) <= 4500);
+});
+
+test('a home that hangs while the proxy is paused does not take the long turn', () => {
+  for (const pauseMs of [4000, 10_000, 16_000]) {
+    const front = new Front(STEP_MS);
+    const page = droppedPage(front);
+    front.hung.add(HOME);
+    front.pausedUntil = front.now + pauseMs;
+    assert(page.run([HOME, KEEPER, OTHER_KEEPER], OTHER_KEEPER) <= pauseMs + 1000);
+  }
 });
