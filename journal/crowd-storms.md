@@ -58,7 +58,7 @@ In the last row about half of the shares made a client's first link with the oth
 
 ## Behind a proxy
 
-With nginx 1.22 and `b77a61c1`, the reproductions of [11.77](bugs/11.77-url-stops-hand-offs.md), [11.78](bugs/11.78-no-http-response.md), [11.79](bugs/11.79-one-url-for-all-nodes.md) and [11.80](bugs/11.80-readdress-drops-url.md) hold. That of [11.76](bugs/11.76-pages-never-return.md) **fails** ([11.722](bugs/11.722-pages-return-slowly.md)), and the one for a CPU quota was not run.
+With nginx 1.22 and `b77a61c1`, the reproductions of [11.77](bugs/11.77-url-stops-hand-offs.md), [11.78](bugs/11.78-no-http-response.md), [11.79](bugs/11.79-one-url-for-all-nodes.md) and [11.80](bugs/11.80-readdress-drops-url.md) hold. That of [11.76](bugs/11.76-pages-never-return.md) failed until [11.722](bugs/11.722-pages-return-slowly.md) was fixed, and the one for a CPU quota was not run.
 Two of the workspace's pages, in Chromium behind one URL for three nodes, showed each line once and in order. A line took 148 ms after the proxy's restart, 374 ms after a move, and 10.5 s after a kill of the new home. That was one run by hand, in the `dev` profile.
 The page has no loop for recovery, and uses `retry` and `resuming`.
 
