@@ -1,6 +1,7 @@
 //! Where a stop or a move, at either end of a link, wants no new one-way messages.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use grano_wire::{ObjectId, Time};
@@ -48,6 +49,10 @@ pub struct Warnings {
     pub given: BTreeSet<(SessionSlot, Option<ObjectId>)>,
 }
 
+fn lanes_of(session: SessionSlot) -> RangeInclusive<Lane> {
+    Lane { session, object: ObjectId(0) }..=Lane { session, object: ObjectId(u64::MAX) }
+}
+
 impl Warnings {
     #[inline]
     pub fn refuses(&self, lane: Lane, follows: impl Fn() -> bool) -> bool {
@@ -76,8 +81,7 @@ impl Warnings {
 
     /// Like [`Self::warn`], but only for the lanes that are known to be behind a gate.
     pub fn warn_gated(&mut self, session: SessionSlot, now: Time) {
-        let [first, last] = [0, u64::MAX].map(|it| Lane { session, object: ObjectId(it) });
-        for (_, gated) in self.gated.range_mut(first..=last) {
+        for (_, gated) in self.gated.range_mut(lanes_of(session)) {
             *gated = Gated { is_refused: true, until: now + STANDS };
         }
     }
@@ -87,6 +91,14 @@ impl Warnings {
         if let Some(warning) = self.sessions.get_mut(&session).filter(|it| it.is_fed) {
             warning.leaks = warning.leaks.saturating_add(1);
         }
+    }
+
+    /// For a session that is dropped. Its slot goes to the next, which may be between any two peers.
+    #[cold]
+    pub fn forget(&mut self, session: SessionSlot) {
+        self.sessions.remove(&session);
+        self.gated.extract_if(lanes_of(session), |_, _| true).for_each(drop);
+        self.given.extract_if((session, None)..=(session, Some(ObjectId(u64::MAX))), |_| true).for_each(drop);
     }
 
     pub fn is_empty(&self) -> bool {

@@ -84,6 +84,35 @@ async fn a_tenant_that_stays_behind_takes_no_sends_on_its_own_answers() -> Resul
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_new_session_inherits_no_warning_from_one_that_has_been_dropped() -> Result<()> {
+    let (network, jobs) = (Network::new(), Worker::default());
+    let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+    let (guest, finish_work) = guest_of(&node);
+    let (slow, dave) = (guest.host(Worker::default()), node.transient_peer());
+    // She sends the guest nothing, so no credit keeps her session once it is empty.
+    let warned = give(&dave, &give(&guest, &slow, &dave).await?, &alice).await?;
+    slow.oneway().work(6000, Bytes::new())?;
+    let sending = async {
+        sleep(20 * GAP).await;
+        assert!(warned.oneway().work(0, Bytes::new()).is_err(), "the guest has stayed behind");
+        drop(warned);
+        // These are kept, so one of their sessions takes the place of that one as soon as it is free.
+        let mut neighbours = Vec::new();
+        for _ in 0..100 {
+            let neighbour = node.transient_peer();
+            let worker = give(&neighbour, &neighbour.host(jobs.clone()), &alice).await?;
+            worker.oneway().work(0, Bytes::new())?;
+            neighbours.push((neighbour, worker));
+            sleep(GAP / 5).await;
+        }
+        Result::<()>::Ok(())
+    };
+    tokio::join!(sending, finish_work()).0?;
+    assert_eq!(jobs.done(), 100);
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_long_move_refuses_no_neighbour_whose_session_is_slow_for_a_moment() -> Result<()> {
     let (bank, jobs) = (Bank::new().await?, Worker::default());
