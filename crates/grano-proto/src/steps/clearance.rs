@@ -13,14 +13,6 @@ use crate::receipt::Receipt;
 use crate::rules::{Rule, mark};
 use crate::session::answers::{Answer, Progress};
 
-#[derive(Default)]
-pub struct Clearing {
-    /// The highest number among the messages that have arrived.
-    pub highest: u64,
-    /// The tray may have a clearance.
-    pub is_given: bool,
-}
-
 impl Receipt {
     /// Whether only what concerns its whole link or session could hold it back, apart from a deadline.
     #[inline]
@@ -84,12 +76,11 @@ impl<H: Host> Link<H> {
     pub(crate) fn take_note(&mut self, note: Note) {
         match note {
             Note::Send(session) => self.begin_deciding(session),
-            Note::Call(number) => {
-                if let Some(Answer { progress: progress @ Progress::Queued, session, .. }) =
-                    self.answers.get_mut(number)
+            Note::Call(number, object) => {
+                if let Some(answer @ Answer { progress: Progress::Queued, .. }) = self.answers.get_mut(number)
                 {
-                    *progress = Progress::Running(None);
-                    self.sessions[*session].running.start();
+                    (answer.progress, answer.object) = (Progress::Running(None), Some(object));
+                    self.sessions[answer.session].running.start();
                 }
             }
         }
