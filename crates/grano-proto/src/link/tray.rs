@@ -209,10 +209,17 @@ impl<H: Host> Tray<H> {
         is_covered.then(|| Cleared { tray: self, contents, link, until })
     }
 
-    /// One that stands already is only made to last longer. Only the holder of the link's lock may call this, or any
-    /// of the following.
+    /// One that stands already is only made to last longer. None is made while a refusal waits here, since a worker that
+    /// found the tray empty before that was left may be the next to take in a batch.
+    ///
+    /// Only the holder of the link's lock may call this, or any of the following.
     pub fn give(&self, new: Clearance) {
-        self.contents.lock().clearance.get_or_insert(new).until = new.until;
+        let Contents { clearance, left, .. } = &mut *self.contents.lock();
+        match clearance {
+            Some(standing) => standing.until = new.until,
+            None if left.steps.iter().any(|(_, step)| step.refuses_call()) => {}
+            None => *clearance = Some(new),
+        }
     }
 
     /// Returns the notes of all the starts that the link does not know of.

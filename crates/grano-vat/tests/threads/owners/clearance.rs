@@ -33,6 +33,27 @@ fn messages_start_while_their_links_owner_is_in_the_middle_of_a_batch() {
 }
 
 #[test]
+fn a_message_with_no_clearance_waits_for_its_links_frozen_owner_and_then_starts() {
+    let star = Star::new();
+    let (south, log) = claimed(&star);
+    let reply = south.call(note(1, &[]));
+    let (_cancelled, calls) = turn::with_options(Default::default(), || south.call(note(9, &[])));
+    star.read(SOUTH);
+    // This withdraws the clearance, and the next covers only later arrivals.
+    calls[0].cancel();
+    star.read(SOUTH);
+    south.send(note(2, &[])).unwrap();
+    let early = log.clone();
+    star.while_frozen(SOUTH, move |star| {
+        run_north(star);
+        assert_eq!(early.read(), [0]);
+    });
+    star.settle(&[NORTH, SOUTH]);
+    now_or_never(reply).unwrap().unwrap();
+    assert_eq!(log.read(), [0, 1, 2]);
+}
+
+#[test]
 fn a_call_is_either_cancelled_or_starts() {
     for starts_first in [false, true] {
         let star = Star::new();
@@ -78,6 +99,56 @@ fn nothing_starts_behind_a_refusal_until_its_sender_has_heard_of_that() {
     run_north(&star);
     assert_eq!(log.read(), [0]);
     star.settle(&[SOUTH, NORTH]);
+    assert_eq!(now_or_never(refused).unwrap().unwrap_err().kind(), ErrorKind::Invalid);
+    assert_eq!(log.read(), [0, 1]);
+}
+
+/// A third worker, such as an earlier owner, finds the tray empty and is then held up on its way to the link's lock.
+#[test]
+#[cfg(debug_assertions)]
+fn nor_behind_one_that_is_left_while_two_workers_read_its_link() {
+    use grano_vat::interlude::{self, Interlude};
+    thread_local!(static BEFORE_LINK: RefCell<Option<Box<dyn FnOnce()>>> = const { RefCell::new(None) });
+
+    let star = Star::new();
+    let third = star.hub.add_worker(star.clock.clone()).unwrap();
+    let (_, [_, other], _) = star.hub_log();
+    let ((south, log), Spoke { vat, at_hub, at_spoke, .. }) = (claimed(&star), &star.spokes[SOUTH]);
+    let refused = south.call(Payload::call(UNKNOWN));
+    star.read(SOUTH);
+    let [first, second] = [&other, &south].map(|target| {
+        target.send(note(1, &[])).unwrap();
+        vat.links().transmit(at_spoke.0, &mut at_spoke.1.lock()).unwrap()
+    });
+
+    // The north refuses the call while the owner is in the middle of the first batch.
+    let (owners, norths, link) = (star.clone(), star.clone(), at_hub.0);
+    let read_first = move || {
+        owners.as_owner(SOUTH, || {
+            let mut links = owners.hub.links();
+            AT_READING.set(Some(Box::new(|| spawn(move || run_north(&norths)).join().unwrap())));
+            links.receive(link, &first.bytes).unwrap();
+        })
+    };
+    as_worker(third, || {
+        let mut links = star.hub.links();
+        BEFORE_LINK.set(Some(Box::new(|| spawn(read_first).join().unwrap())));
+        interlude::set(|place| {
+            if place == Interlude::BeforeLink {
+                BEFORE_LINK.take().into_iter().for_each(|it| it());
+            }
+        });
+        links.receive(link, &second.bytes).unwrap();
+    });
+    assert_eq!(log.read(), [0]);
+    as_worker(third, || star.hub.run(1000));
+    run_north(&star);
+    assert_eq!(log.read(), [0], "its sender has not heard of the refusal");
+
+    for _ in 0..2 {
+        star.settle(&[SOUTH, NORTH]);
+        as_worker(third, || star.hub.run(1000));
+    }
     assert_eq!(now_or_never(refused).unwrap().unwrap_err().kind(), ErrorKind::Invalid);
     assert_eq!(log.read(), [0, 1]);
 }
