@@ -115,8 +115,8 @@ pub(crate) enum Command {
         answer: Position,
         responder: Responder,
     },
-    /// An answer has come, so the one-way messages that went to it have a target.
-    Piped(Vec<Undecided>),
+    /// Flushes, or one-way messages whose answer has come. They arrive once the peer has read all that is written.
+    Decide(Vec<Undecided>),
     ProxyDropped(Target),
     /// `proxy` keeps the import from being released before the deposit is sent.
     Deposit {

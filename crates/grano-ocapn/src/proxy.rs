@@ -13,7 +13,9 @@ use futures_util::{
     stream,
 };
 use grano_vat::{
-    Call, Cap, Error, ErrorKind, Method, Passage, Payload, Result, Screen, Servant, relay::Undecided, turn,
+    Call, Cap, Error, ErrorKind, Method, Passage, Payload, Result, Screen, Servant,
+    relay::{FlushTaker, Undecided},
+    turn,
 };
 use tokio::sync::Semaphore;
 
@@ -41,6 +43,8 @@ impl Objects {
             _registration: Some(registration),
         });
         proxy.keep_until_dropped(SessionId(origin.session.id));
+        let session = origin.session.clone();
+        proxy.keep_until_dropped(FlushTaker(Arc::new(move |it| session.command(Command::Decide(vec![it])))));
         proxy.keep_until_dropped(SCREEN);
         origin.behind_gate(proxy)
     }
@@ -49,7 +53,8 @@ impl Objects {
     pub fn answer(self: &Arc<Self>, origin: Arc<Origin>, sent: Arc<Semaphore>) -> Cap {
         let proxy =
             Proxy { objects: self.clone(), origin: origin.clone(), sent: Some(sent), _registration: None };
-        let proxy = self.peer.host(Box::new(proxy));
+        let (proxy, answer) = (self.peer.host(Box::new(proxy)), origin.clone());
+        proxy.keep_until_dropped(FlushTaker(Arc::new(move |it| answer.piped.lock().push(it))));
         proxy.keep_until_dropped(SCREEN);
         origin.behind_gate(proxy)
     }

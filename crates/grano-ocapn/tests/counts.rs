@@ -3,6 +3,7 @@
 mod support;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use grano::testing::give;
 use grano::{Forward, Lost, Node, Ref};
@@ -10,6 +11,9 @@ use grano_ocapn::Config;
 use grano_vat::untyped::AsCap;
 use grano_vat::{Error, Gate, GateSpec};
 use support::{Bot, Doc, Party, eventually, line::Line};
+use tokio::time::timeout;
+
+const WRITING: Duration = Duration::from_millis(500);
 
 #[derive(grano::Trace)]
 struct Desk(Vec<Ref<Bot>>);
@@ -98,7 +102,8 @@ async fn those_that_the_peer_has_not_read_are_counted_when_its_session_ends() {
         stage.line.hold_back();
         (0..lines).for_each(|_| hers.oneway().append("x".repeat(bytes)).unwrap());
         if bytes == 1 {
-            Ref::flush(&hers).await.unwrap();
+            // They are on the line by then.
+            assert!(timeout(WRITING, Ref::flush(&hers)).await.is_err(), "{way:?}: it has confirmed them");
         }
 
         stage.line.cut();
@@ -108,6 +113,41 @@ async fn those_that_the_peer_has_not_read_are_counted_when_its_session_ends() {
             "{way:?}, {bytes}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_flush_succeeds_only_once_the_peer_has_read_them() {
+    for (way, is_read) in WAYS.into_iter().flat_map(|way| [(way, true), (way, false)]) {
+        let stage = Stage::new().await;
+        let hers = stage.reference(way).await.unwrap();
+        hers.append("read").await.unwrap();
+        stage.line.hold_back();
+        hers.oneway().append("x").unwrap();
+        let mut flush = std::pin::pin!(Ref::flush(&hers));
+        assert!(timeout(WRITING, &mut flush).await.is_err(), "{way:?}");
+        if is_read {
+            stage.line.release();
+        } else {
+            stage.line.cut();
+        }
+        let expected = if is_read { Ok(()) } else { Err(1) };
+        assert_eq!(flush.await.map_err(|why| why.lost().total()), expected, "{way:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_flush_on_the_result_of_a_call_fails_if_that_does() {
+    let stage = Stage::new().await;
+    stage.line.hold_back();
+    let results =
+        [stage.proxy.fork().into_ref(), stage.proxy.clone().cast::<Desk>().bot(0).into_ref().cast()];
+    // By then each call is on the line, and what is sent on its result follows it.
+    tokio::time::sleep(WRITING).await;
+    results.iter().for_each(|result| result.oneway().append("x").unwrap());
+    let [fork, failed] = results.each_ref().map(Ref::flush);
+    tokio::time::sleep(WRITING).await;
+    stage.line.release();
+    assert_eq!((fork.await, failed.await.map_err(|why| why.lost().total())), (Ok(()), Err(1)));
 }
 
 #[tokio::test]

@@ -26,7 +26,7 @@ impl Session {
                 passage.into_iter().for_each(|passage| self.keep_until_read(passage));
                 undecided.into_iter().for_each(|it| self.decide_once_read(it));
             }
-            Command::Piped(messages) => messages.into_iter().for_each(|it| self.decide_once_read(it)),
+            Command::Decide(messages) => messages.into_iter().for_each(|it| self.decide_once_read(it)),
             Command::Answered(reply, outcome) => self.answered(reply, outcome)?,
             Command::ConfirmRefusal => self.confirm_refusal(),
             Command::Listen { answer, responder } => {

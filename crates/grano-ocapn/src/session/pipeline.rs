@@ -70,7 +70,7 @@ impl Session {
             // After a failure they are dropped, and so stay unconfirmed.
             let piped = take(&mut *origin.piped.lock());
             if outcome.is_ok() && !piped.is_empty() {
-                question.session.command(Command::Piped(piped));
+                question.session.command(Command::Decide(piped));
             }
             responder.reply(outcome.map(|value| if may_be_data { question.boxed(value) } else { value }));
             drop(unsent);

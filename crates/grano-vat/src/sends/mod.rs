@@ -14,5 +14,5 @@ pub(crate) use self::count::{Sends, SharedSends};
 pub use self::party::PartySends;
 pub use self::report::LaterLosses;
 pub(crate) use self::report::Reports;
+pub use self::turn::{FlushTaker, Undecided, refuse_start};
 pub(crate) use self::turn::{OneWay, begin_turn, end_turn};
-pub use self::turn::{Undecided, refuse_start};

@@ -45,6 +45,19 @@ pub struct Undecided(Option<Sender>);
 enum Sender {
     Local(Counted),
     Remote(Arc<Session>, u64),
+    /// A flush, which has arrived once the messages before it have.
+    Flush(Box<dyn FnOnce(Option<Error>) + Send + Sync>),
+}
+
+/// A [keepsake](crate::Cap::keep_until_dropped) of an object that decides its own messages. It is given each flush, to
+/// decide behind them.
+#[derive(Clone)]
+pub struct FlushTaker(pub Arc<dyn Fn(Undecided) + Send + Sync>);
+
+impl FlushTaker {
+    pub(crate) fn take(&self, answer: impl FnOnce(Option<Error>) + Send + Sync + 'static) {
+        self.0(Undecided(Some(Sender::Flush(Box::new(answer)))));
+    }
 }
 
 impl Undecided {
@@ -76,6 +89,7 @@ impl Undecided {
             Some(Sender::Remote(session, number)) => {
                 flat::run(move || session.vat.lock().decide(session.id, number, loss.as_ref()));
             }
+            Some(Sender::Flush(answer)) => answer(loss),
             None => {}
         }
     }
