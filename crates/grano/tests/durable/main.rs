@@ -47,6 +47,7 @@ mod saved_refs;
 mod senders;
 mod sites;
 mod stopping;
+mod suspended_shares;
 mod suspensions;
 mod takeovers;
 mod tickets;

@@ -156,9 +156,9 @@ pub(super) fn check(gate: &Arc<Gate>) -> Result<()> {
     if gate.spec().tag == 0 || !gate.is_closed() {
         return Ok(());
     }
-    // An ancestor in another ledger also closes when that ledger moves.
+    // A gate also closes when it is suspended, and an ancestor in another ledger when that ledger moves.
     let revoked = || Error::new(ErrorKind::Revoked, "the grant that this access came through was revoked");
-    Err(gate.spec().parents.closing().filter(Error::is_broken).unwrap_or_else(revoked))
+    Err(Gates::default().with(gate)?.closing().filter(Error::is_broken).unwrap_or_else(revoked))
 }
 
 fn only_in_memory() -> Error {
