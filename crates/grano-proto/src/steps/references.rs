@@ -192,6 +192,10 @@ impl<H: Host> Link<H> {
                 let is_gated = H::is_behind_shut_gate(&cap);
                 let name = H::lasting_name(&cap);
                 let needs_neighbour = name.is_some() && H::needs_neighbour(&cap);
+                // Its holder may have been told already that all her references which follow are spared.
+                let is_left_behind =
+                    needs_neighbour && self.node.peers.is_shutting(host) && self.host.moves_alone(host);
+                let name = name.filter(|_| !is_left_behind);
                 let (export, _) = self.add_export(holder, path, cap);
                 if name.is_some() {
                     self.note_following_export(holder, export, needs_neighbour);
@@ -209,7 +213,7 @@ impl<H: Host> Link<H> {
                         put(&Descriptor::ShutHosted { session, export, object, note }, &mut out.bytes)
                     }
                     (Some(name), _) => {
-                        let spares_followers = shuts && self.host.has_successor(host);
+                        let spares_followers = shuts && self.spares_followers(holder);
                         let descriptor = Descriptor::FollowingHosted {
                             session,
                             export,

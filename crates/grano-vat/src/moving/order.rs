@@ -63,6 +63,8 @@ impl Tables {
         !self.drains.is_empty()
             && target.hosted().is_some_and(|(_, host)| self.holds(host.id) && self.will_be_served(host.id))
             && target.lasting_name().is_some()
+            && !(target.needs_neighbour()
+                && target.hosted().is_some_and(|(_, host)| self.moves_alone(host.id)))
     }
 
     /// Whether a hold lets this message from another node start.

@@ -14,6 +14,7 @@ mod beside;
 mod held_up;
 mod limits;
 mod listeners;
+mod mixtures;
 mod order;
 mod passes;
 #[cfg(feature = "sabotage")]
@@ -141,7 +142,11 @@ const CHANGES: [Change; 3] = [Change::Restart, Change::Drain, Change::Move];
 
 impl Ring {
     async fn start() -> Result<Self> {
-        let (network, folder) = (Network::new(), TempDir::new().unwrap());
+        Self::start_on(Network::new()).await
+    }
+
+    async fn start_on(network: Network) -> Result<Self> {
+        let folder = TempDir::new().unwrap();
         let (alice, bob, keys) =
             (network.peer().await, network.peer().await, [(); 3].map(|()| network.key()));
         let mut it = Self { network, keys, folder, nodes: Default::default(), alice, bob };

@@ -40,8 +40,11 @@ impl Bootstrap {
             INQUIRE => self.0.informant(&term, &secret),
             _ => self.0.open(&term, &secret).await,
         };
+        // After a move's cut a new reference would start nothing, and might get no pass. Its opener asks the next node.
+        let is_too_late =
+            matches!(method, OPEN | OPEN_HERE) && opened.is_ok() && term.tenure.has_stopped_work();
         // Without the lease, even a refusal may be out of date.
-        if self.0.group.is_leased(&term) { opened } else { Err(moved()) }
+        if self.0.group.is_leased(&term) && !is_too_late { opened } else { Err(moved()) }
     }
 
     async fn open_here(&self, call: Payload) -> Result<Cap> {

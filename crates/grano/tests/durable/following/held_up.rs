@@ -26,6 +26,24 @@ async fn calls_that_wait_for_their_senders_replies_to_leave_break_no_reference()
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_ticket_that_is_opened_beside_the_cut_gives_a_reference_that_works() -> Result<()> {
+    for (change, is_held_up) in CHANGES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let it = Ring::start().await?;
+        let (alice, ticket) = (it.alice.clone(), it.grant::<Diary>("diary").await?.into_ticket());
+        it.slow_disks();
+        let _queued = if is_held_up { Some(it.prolong_hold().await?) } else { None };
+        let opens = steadily(move |number| {
+            let opening = alice.open::<Diary>(&ticket);
+            async move { opening.await?.write("alice", number).await }
+        });
+        it.leave(change).await?;
+        sleep(SECOND).await;
+        assert_eq!(opens.await.1, [], "{change:?}, {is_held_up}");
+    }
+    Ok(())
+}
+
 /// Only so many of a session's calls may be unanswered, and each save's end lets in the next.
 #[tokio::test(start_paused = true)]
 async fn a_burst_of_calls_on_slow_disks_breaks_no_reference() -> Result<()> {

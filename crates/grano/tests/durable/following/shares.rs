@@ -31,6 +31,30 @@ async fn one_whose_sharer_stays_behind_is_shut_and_loses_no_message() -> Result<
     Ok(())
 }
 
+/// Her other reference is spared, since it follows.
+#[tokio::test(start_paused = true)]
+async fn one_that_is_fetched_during_the_move_loses_no_message_either() -> Result<()> {
+    for (millis, holds_other) in (0..1000).step_by(125).flat_map(|it| [(it, true), (it, false)]) {
+        let it = Ring::start().await?;
+        let (owners, carols) = (it.open(&it.bob, "diary").await?, it.grant::<Diary>("diary").await?);
+        let _other = if holds_other { Some(it.open(&it.alice, "other").await?) } else { None };
+        let dave = it.node(0).peer("dave").await?;
+        let fetched = dave.open::<Diary>(carols.ticket()).await?;
+        let grant = dave.mint_for(&dave.host(Case { returned: Some(fetched) }), "case").outright().await?;
+        let case = it.alice.open::<Case>(grant.ticket()).await?;
+        let _queued = it.prolong_hold().await?;
+        let (moved, sent) = tokio::join!(it.leave(Change::Move), async {
+            sleep(Duration::from_millis(millis)).await;
+            let diary = case.returned().await.ok()??;
+            Some(sending(&diary, sleep(3 * SECOND)).await)
+        });
+        moved?;
+        let started = numbers_of(&owners.lines().await?, "alice");
+        assert_eq!(started, sent.unwrap_or_default(), "after {millis} ms, {holds_other}");
+    }
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_whose_sharer_comes_along_follows_and_ends_with_the_share() -> Result<()> {
     let mut it = Ring::start().await?;
