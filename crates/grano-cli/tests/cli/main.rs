@@ -18,6 +18,7 @@ mod listings;
 mod logs;
 mod memory;
 mod ocapn;
+mod old_folders;
 mod operations;
 mod overview;
 mod placement;

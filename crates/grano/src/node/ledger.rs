@@ -201,7 +201,8 @@ impl Node {
     /// Makes the ledger of `home` go on without the members that do not answer.
     ///
     /// They may have held revocations that this node lacks, in which case every grant is closed
-    /// until [`reopen_grants`](Self::reopen_grants). Use it only if they are gone for good.
+    /// until [`reopen_grants`](Self::reopen_grants). Use it only if they are gone for good. It is refused if a node of
+    /// the fleet serves that ledger, and this copy is too old to know that node.
     ///
     /// A ledger that closes its grants then asks the fleet which of its peers have moved, and goes on without those
     /// members. If its status says that it waits for other nodes, forcing it again goes on without those too. A peer

@@ -29,6 +29,8 @@ const SOURCES_AT_ONCE: usize = 8;
 #[derive(Default, Serialize)]
 struct Report {
     dry_run: bool,
+    /// No node that took part could be given a tenant.
+    all_wait: bool,
     moves: Vec<MoveRow>,
     nodes: Vec<NodeRow>,
 }
@@ -73,6 +75,7 @@ pub(super) async fn run(admin: &Ref<Admin>, options: Rebalance, output: Output) 
             .iter()
             .filter_map(|node| Some((node, node.load.as_ref().filter(|it| it.trouble.is_none())?)))
             .unzip();
+        report.all_wait = loads.iter().all(|load| load.wait_s > options.long_wait.as_secs_f64());
         // No tenant is paused twice.
         let tried = HashSet::<_>::from_iter(report.moves.iter().map(|it| it.key.clone()));
         let moves = plan::plan(&loads, options.long_wait.as_secs_f64(), |it| !tried.contains(&it.key));
@@ -145,7 +148,7 @@ async fn carry_out(
         .await
 }
 
-fn describe(Report { dry_run, moves, nodes }: &Report) -> String {
+fn describe(Report { dry_run, all_wait, moves, nodes }: &Report) -> String {
     let move_row = |it: &MoveRow| {
         let why = match (&it.error, it.why) {
             (Some(error), _) => format!("FAILED: {error}"),
@@ -168,6 +171,9 @@ fn describe(Report { dry_run, moves, nodes }: &Report) -> String {
         text = table(["TENANT", "FROM", "TO", "WHY"], moves.iter().map(move_row)) + "\n" + &text;
     }
     text + &match moves.iter().filter(|it| it.error.is_none()).count() {
+        _ if moves.is_empty() && *all_wait => {
+            "No move would help, since no node's wait is under --long-wait.".into()
+        }
         _ if moves.is_empty() => "No move would help.".into(),
         count if *dry_run => format!("Nothing was moved. It would begin with these moves: {count}."),
         0 => "Nothing was moved.".into(),

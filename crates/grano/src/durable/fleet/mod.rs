@@ -26,6 +26,7 @@ pub(super) mod requests;
 mod retirement;
 mod room;
 pub(super) mod seeds;
+pub(super) mod stand_ins;
 
 use std::collections::BTreeSet;
 

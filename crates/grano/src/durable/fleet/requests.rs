@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bequests::{self, Removal};
 use super::history::{Change, Changes, Digest, Parts};
-use super::{census, membership, news, placement, questions, retirement, room};
+use super::{census, membership, news, placement, questions, retirement, room, stand_ins};
 use crate::data;
 use crate::durable::disk::Margin;
 use crate::durable::leadership::group::Groups;
@@ -78,6 +78,7 @@ pub(in crate::durable) enum Request {
     Room,
     Add(String),
     Name(String),
+    Service(PublicKey),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -167,6 +168,7 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Room => to_bytes(&room::room(own)?),
             Request::Add(name) => to_bytes(&placement::add(groups, name).await?),
             Request::Name(name) => to_bytes(&placement::findings(groups, &name).await?),
+            Request::Service(home) => to_bytes(&stand_ins::service(groups, home)),
         })
     }
     .boxed()

@@ -6,6 +6,7 @@ use grano_ledger::{MemberId, Phase};
 use grano_vat::{Contact, Error, PublicKey, Result};
 
 use crate::Peer;
+use crate::durable::fleet::stand_ins;
 use crate::durable::{Durable, contact, ledger_error};
 
 /// How long a drain waits for a keeper to serve, which takes several syncs, and perhaps the wait for a lease.
@@ -163,12 +164,14 @@ impl Durable {
     }
 
     pub async fn force_ledger(&self, home: PublicKey) -> Result<()> {
-        let (ledger, group) = (self.services.ledger.clone(), self.groups.get(&home));
+        let (services, group) = (self.services.clone(), self.groups.get(&home));
         let forcing = async move {
+            let ledger = &services.ledger;
             let roll_call = group.as_ref().map(|group| &group.roll_call);
             if let Some(outcome) = roll_call.and_then(|it| it.force()) {
                 return outcome;
             }
+            stand_ins::check_no_stranger_serves(&services, home).await?;
             // A force may close the grants, and so cause a roll call.
             let members =
                 ledger.status().into_iter().filter(|it| it.home.0 == home.0).flat_map(|it| it.members);
