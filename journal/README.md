@@ -72,6 +72,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Takeover is on by default](takeover.md)
 - [Taking over after a kill, without mistaking a firewall](takeover-after-a-kill.md)
 - [What a kill and a restart cost under load](failure-at-a-peak.md)
+- [What a hand-back costs at a peak](hand-back-at-a-peak.md)
 - [Spare keepers](spare-keepers.md)
 - [Taking the journal back from fjall](ledger-journal.md), which revises [The ledger's store](ledger-store.md)
 - [A window of writes](ledger-window.md)
@@ -157,6 +158,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A loaded node takes longer steps](stride.md)
 - [Slices that grow with the backlog](slices.md)
 - [A hot object, and a heavy link](hot-objects.md)
+- [Backlogs that keep themselves up](backlogs-that-keep-themselves-up.md)
 - [Spinning in a quick conversation](spinning.md)
 - [What the protocol's tables and frames cost](rows-and-records.md)
 - [What a send, a turn and a reply cost in the vat](replies-and-sends.md)
