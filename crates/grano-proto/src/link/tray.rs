@@ -67,10 +67,27 @@ pub struct Clearance {
     pub until: Time,
 }
 
+/// The link's own side of its clearance.
+#[derive(Default)]
+pub struct Clearing {
+    /// The highest number among the messages that have arrived.
+    pub highest: u64,
+    /// The tray may have a clearance.
+    pub is_given: bool,
+}
+
 /// What a link must know of a start under its clearance, before it says that a message has not started.
 pub enum Note {
-    Call(u64),
+    /// With its object, which a piped call learns only once it has been adopted.
+    Call(u64, ObjectId),
     Send(SessionId),
+}
+
+impl Note {
+    #[inline]
+    pub fn of(receipt: &Receipt) -> Note {
+        if receipt.is_call { Note::Call(receipt.number, receipt.object) } else { Note::Send(receipt.session) }
+    }
 }
 
 /// Room for so many is kept, so that it need not grow again for each of its owner's turns.
@@ -192,10 +209,17 @@ impl<H: Host> Tray<H> {
         is_covered.then(|| Cleared { tray: self, contents, link, until })
     }
 
-    /// One that stands already is only made to last longer. Only the holder of the link's lock may call this, or any
-    /// of the following.
+    /// One that stands already is only made to last longer. None is made while a refusal waits here, since a worker that
+    /// found the tray empty before that was left may be the next to take in a batch.
+    ///
+    /// Only the holder of the link's lock may call this, or any of the following.
     pub fn give(&self, new: Clearance) {
-        self.contents.lock().clearance.get_or_insert(new).until = new.until;
+        let Contents { clearance, left, .. } = &mut *self.contents.lock();
+        match clearance {
+            Some(standing) => standing.until = new.until,
+            None if left.steps.iter().any(|(_, step)| step.refuses_call()) => {}
+            None => *clearance = Some(new),
+        }
     }
 
     /// Returns the notes of all the starts that the link does not know of.
