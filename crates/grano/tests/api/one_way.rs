@@ -231,17 +231,13 @@ async fn a_neighbour_who_is_given_a_revoked_reference_as_its_link_ends_does_not_
     drop((host, dave, shared, revoker));
     sleep(SECOND).await;
     it.network.heal();
-    let successor = it.network.node(Node::builder().key(key)).await?;
-    let restarted = successor.transient_peer();
-    let greeter = restarted.host(Clerk);
-    let hand_on = async {
-        for _ in 0..150 {
-            assert_eq!(clerk.losses(&log).await?, 0);
-            sleep(SECOND / 10).await;
-        }
-        Ok(())
-    };
-    tokio::join!(give(&restarted, &greeter, &it.alice), hand_on).1
+    let _restarted = it.network.node(Node::builder().key(key)).await?;
+    while it.hers.stats().links_broken == 0 {
+        sleep(SECOND / 10).await;
+    }
+    assert_eq!(Ref::failure(&log).map(|why| why.kind()), Some(ErrorKind::Revoked));
+    assert_eq!(clerk.losses(&log).await?, 0);
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]
