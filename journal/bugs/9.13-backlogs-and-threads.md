@@ -22,3 +22,21 @@ At 20 kB/s a neighbour's call took 6.2 to 8.2 s in the simulator, and now takes 
 The first form missed a session's first call, since it asked for names that are cached only once used.
 
 One-way messages, forwards and calls with references stay behind, since each may depend on a frame in a later batch. So do larger calls, which the expected failure now shows.
+
+## Worse in 0.6.0 beside a flood of hand-offs
+
+Twenty tenants of one node each list 10,000 of Dave's documents, three times, so their redemptions keep his node busy.
+Erin, on a link of her own, calls Dave's neighbour every 5 ms. Each node has two workers, and all run in one process on loopback.
+The libraries were `--release` builds and the program was not optimised. The four cores were shared with other work, and the versions ran in turn.
+
+| Version | Call | Erin's slowest call in each run, in ms |
+|---|---|---|
+| 0.5.0 (49412323) | 2,000 bytes | 22, 32, 18, 22, 19 |
+| 944726eb | 2,000 bytes | 586, 97, 128, 578, 107 |
+| 944726eb, not in turn | 2,000 bytes | 787, 590, 690, 117, 660, 497, and one under 300 |
+| 944726eb, not in turn | 100 bytes | 33, 50, 108 |
+| 0.5.0, not in turn | 100 bytes | 30 |
+
+In the three runs with 2,000 bytes that counted them, 3 to 6 of about 900 calls took over 50 ms. No call failed.
+The cause is not traced. The size matters, so first check whether Erin's link still gets a socket of its own, and whether her datagrams are dropped.
+The expected failure of 9.13 does not show this case.
