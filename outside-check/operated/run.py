@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Usage: run.py MODE [SEED [SECONDS]]. Runs `grano node` processes under load, an operator and faults. See ../README.md."""
+import power
 import ctypes, http.client, json, os, random, re, shutil, signal, subprocess, sys, tempfile, threading, time, urllib.request
 
 HERE = os.path.dirname(os.path.abspath(__file__))
-MODES = 'calm blips stutter rolling hard wild solo stay replace disks midmove upgrade'.split()
+MODES = 'calm blips stutter rolling hard wild solo stay replace disks midmove upgrade power'.split()
 if len(sys.argv) < 2 or sys.argv[1] not in MODES:
     sys.exit(f'{__doc__}\nModes: {" ".join(MODES)}')
 os.environ['PATH'] += ':/usr/sbin:/sbin'
@@ -23,6 +24,8 @@ NODES, CLIENTS, PORT = int(os.environ.get('NODES', 4)), 3, 27000
 LOSS = int(os.environ.get('LOSS', 0 if MODE == 'calm' else 1))
 LOAD, MOVES = os.environ.get('LOAD', 'logs'), float(os.environ.get('MOVES', 0))
 ROLLBACKS = float(os.environ.get('ROLLBACKS', 0))
+POWER = MODE == 'power' or bool(os.environ.get('POWER'))
+if LOAD == 'clients': CLIENTS = 4
 dice = random.Random(SEED)
 FOLDER = tempfile.mkdtemp(prefix=f'operated-{MODE}-{SEED}-')
 PROGRAM = shutil.copy(os.environ['PROGRAM'], FOLDER)
@@ -39,8 +42,8 @@ def shell(script): subprocess.run(['sh', '-ec', script], check=True)
 def address(n): return f'10.9.0.{n + 1}'
 def home(n): return f'{FOLDER}/site/node{n}'
 def keepers(n): return [] if MODE == 'solo' else [(n + 1) % NODES, (n + 2) % NODES]
-def spawn(command, who, output):
-    child = subprocess.Popen(command, env={**os.environ, 'WHO': who}, stdin=subprocess.DEVNULL,
+def spawn(command, who, output, **env):
+    child = subprocess.Popen(command, env={**os.environ, 'WHO': who, **env}, stdin=subprocess.DEVNULL,
                              stdout=open(output, 'a'), stderr=subprocess.STDOUT)
     children.append(child)
     return child
@@ -69,7 +72,8 @@ muted = {}
 programs = {}
 def start(n, folder=None):
     programs[n] = EARLIER if n not in programs else PROGRAM if folder or random.random() < .4 else programs[n]
-    running[n] = spawn([*inside(n), programs[n], '-c', folder or home(n), 'node'], f'node{n}', f'{FOLDER}/node{n}.log')
+    running[n] = spawn([*inside(n), programs[n], '-c', folder or home(n), 'node'], f'node{n}', f'{FOLDER}/node{n}.log',
+                       **(power.environment(FOLDER, home(n)) if POWER and not folder else {}))
     log('started', node=n, pid=running[n].pid, is_earlier=programs[n] != PROGRAM)
 def stop(n, how):
     process, began = running.pop(n), now()
@@ -127,9 +131,9 @@ def add_tenant(n, lasting):
     tenants[name] = n
     log('tenant', name=name, node=n)
     if command(n, 'tenant', 'add', name)[0]: return None
-    kinds = ['account'] * (1 + lasting) if LOAD == 'accounts' else ['log', 'log', 'document', 'share'] if lasting else ['log', 'document']
+    kinds = ['document'] * (1 + lasting) if LOAD == 'clients' else ['account'] * (1 + lasting) if LOAD == 'accounts' else ['log', 'log', 'document', 'share'] if lasting else ['log', 'document']
     for kind in kinds: add_object(name, kind, lasting)
-    mint(name, *['desk' if LOAD == 'accounts' else 'worker'] * 2, True, '--first-contact')
+    if LOAD != 'clients': mint(name, *['desk' if LOAD == 'accounts' else 'worker'] * 2, True, '--first-contact')
     return name
 def add_object(tenant, kind, lasting):
     name = f'o{next(count)}'
@@ -140,12 +144,13 @@ def add_object(tenant, kind, lasting):
     objects[name] = (tenant, kind, lasting)
     mint(tenant, kind, name, True)
     return name
-def mint(tenant, kind, name, root, *options, life=None):
+def mint(tenant, kind, name, root, *options, life=None, account=None):
     label, key = f'label{next(count)}', name + '/inner' * (kind == 'folder')
     options = [*options, *(['--expires-in', f'{life}s'] if life else [])]
-    code, answer, began = administer(tenant, 'ticket', 'mint', tenant, kind, key, '--label', label, *options)
+    words = ['login', tenant, account] if account else ['mint', tenant, kind, key, '--label', label]
+    code, answer, began = administer(tenant, 'ticket', *words, *options)
     if code: return log('not minted', label=label, code=code)
-    log('grant', g=answer['grant'], tenant=tenant, obj=name, kind=kind, began=began, life=life, label=label)
+    log('grant', g=answer['grant'], tenant=tenant, obj=name, kind=kind, began=began, life=life, label=label, account=account, is_viewer='viewer' in options)
     entry = dict(ticket=answer['ticket'], g=answer['grant'], kind=kind, obj=name, root=root)
     with lock: tickets.write(json.dumps(entry) + '\n')
     grants[answer['grant']] = (tenant, entry)
@@ -159,6 +164,12 @@ def end(what, tenant, *words):
         if code == 65: return log('not found', what=what, began=began, why=answer)
         if stopping.wait(2): return
 def dump(obj):
+    if LOAD == 'clients':
+        for _, e in list(grants.values()):
+            if e['obj'] == obj and e['root']:
+                code, text, began = command(None, 'call', e['ticket'], 'read')
+                if code == 0: log('text', obj=obj, began=began, text=text)
+        return
     file = f'{FOLDER}/only-{obj}'
     with open(file, 'w') as it: it.writelines(json.dumps(e) + '\n' for _, e in list(grants.values()) if e['obj'] == obj and e['root'])
     subprocess.run([PROGRAM, 'read-all', file], env={**os.environ, 'WHO': 'reader'})
@@ -170,8 +181,15 @@ def grant_story():
     life = random.randint(2, 15) if random.random() < .3 else None
     grant = mint(tenant, kind, name, False, life=life)
     if grant and not life and not stopping.wait(random.uniform(1, 45 if LOAD == 'accounts' else 15)): end(grant, tenant, 'ticket', 'revoke', tenant, grant)
+def login_story():
+    name, (tenant, kind, _) = random.choice(list(objects.items()))
+    viewer = mint(tenant, kind, name, False, '--role', 'viewer')
+    account = mint(tenant, kind, name, False)
+    logins = [mint(tenant, kind, name, False, account=account) for _ in range(2 * bool(account))]
+    for grant in [*logins[:1], account, viewer]:
+        if grant and not stopping.wait(random.uniform(1, 8)): end(grant, tenant, 'ticket', 'revoke', tenant, grant)
 def object_story():
-    tenant, kind = random.choice(lasting), random.choice(['account'] if LOAD == 'accounts' else ['log', 'log', 'document'])
+    tenant, kind = random.choice(lasting), random.choice(['document'] if LOAD == 'clients' else ['account'] if LOAD == 'accounts' else ['log', 'log', 'document'])
     name = add_object(tenant, kind, False)
     if name and not stopping.wait(random.uniform(8, 25)):
         dump(name); objects.pop(name); end(name, tenant, 'object', 'delete', tenant, kind, name)
@@ -269,12 +287,16 @@ def fault(n, kind, seconds):
                 it.seek(dice.randrange(max(1, min(os.path.getsize(file), os.stat(file).st_blocks * 512)))); it.write(dice.randbytes(8))
         if n in running: time.sleep(seconds); stop(n, signal.SIGKILL)
         start(n)
+    elif kind == 'nap':
+        clients[n % CLIENTS].send_signal(signal.SIGSTOP); time.sleep(seconds); clients[n % CLIENTS].send_signal(signal.SIGCONT)
     elif kind == 'client':
         clients[n % CLIENTS].kill(); clients[n % CLIENTS].wait()
         log('exited', node=None, pid=clients[n % CLIENTS].pid, how='SIGKILL', code=-9, began=now(), had_ended=False)
         start_client(n % CLIENTS)
     else:
         stop(n, {'term': signal.SIGTERM, 'int': signal.SIGINT}.get(kind, signal.SIGKILL))
+        if POWER and kind == 'power': log('power', node=n, **power.cut(FOLDER, home(n), random.Random(SEED * 1000 + id)))
+        elif POWER: power.mend(FOLDER, home(n))
         data, copy, mine = f'{home(n)}/data', f'{FOLDER}/copy{n}', [file for m, file in backups if m == n]
         if kind in ('wipe', 'restore') or kind == 'old' and os.path.exists(copy): shutil.rmtree(data)
         if kind == 'old' and os.path.exists(copy): shell(f'cp -a {copy} {data}')
@@ -343,6 +365,11 @@ def faults(until):
             time.sleep(dice.uniform(0, .1))
             fault(n, dice.choice(['kill', 'kill', 'term', 'int', 'pause', 'pause', 'isolate', 'depose', 'wipe', 'old', 'drain']), lengths())
             await_ready(n); time.sleep(dice.choice([0, 1, 3]))
+        elif MODE == 'power':
+            some = dice.sample(range(NODES), dice.choice([1, 1, 2, NODES, NODES]))
+            together(*[(m, dice.choice(['power'] * 5 + ['kill']), dice.choice([.1, 2, 5.5]) + dice.random()) for m in some])
+            for m in range(NODES): await_ready(m)
+            time.sleep(dice.choice([1, 3, 6]))
         elif MODE == 'disks':
             fault(n, dice.choice(['full', 'damage', 'full', 'damage', 'kill']), lengths())
             await_ready(n); time.sleep(5)
@@ -357,11 +384,18 @@ def faults(until):
             for m in range(NODES): await_ready(m)
         else:
             kinds = ['kill', 'term', 'int', 'client', 'pause', 'isolate', 'mute', 'lonely']
+            kinds += ['nap', 'kill', 'term'] * (LOAD == 'clients')
+            if POWER: kinds = ['power'] * 4 + ['kill']
             fault(n, dice.choice(kinds + ['wipe', 'old', 'restore', 'depose', 'drain', 'deaf'] * (MODE != 'solo')), lengths())
             await_ready(n); time.sleep(dice.choice([0, 1, 4]))
 
 clients = {}
 def start_client(c):
+    if LOAD == 'clients':
+        js = shutil.copy(f'{HERE}/writer.mjs', f'{FOLDER}/writer{c}.mjs')
+        program = ['node', js] if c % 2 or os.environ.get('ONLY_JS') else [f'{os.environ["PACKAGES"]}/venv/bin/python', f'{HERE}/writer.py']
+        clients[c] = spawn(program, f'client{c}', f'{FOLDER}/client{c}.log')
+        return
     clients[c] = spawn([PROGRAM if c else EARLIER, 'client', f'10.9.0.100:{PORT + 100 + c}'], f'client{c}', f'{FOLDER}/client{c}.log')
 
 def drill(n, file):
@@ -416,6 +450,7 @@ def main():
     if not all(await_ready(n, 30) for n in everyone): return print('the nodes did not start:', FOLDER) or 2
     lasting = [add_tenant(n, True) for n in range(NODES) for _ in range(2)]
     assert all(lasting), 'no tenants'
+    if LOAD == 'clients': os.symlink(f'{os.environ["PACKAGES"]}/node_modules', f'{FOLDER}/node_modules'); every(2, login_story)
     for c in range(CLIENTS): start_client(c)
     threading.Thread(target=note_untold, daemon=True).start()
     for seconds, story in [(.5, grant_story), (5, object_story), (8, tenant_story), (1.5, listing_story), (.7, call_story), (12, backup_story)]:
@@ -434,9 +469,12 @@ def main():
     time.sleep(int(os.environ.get('LINGER', 30 if LOAD == 'backlogs' else 1)))
     for n in range(NODES): log('tenants', node=n, names=[it['name'] for it in command(n, 'tenant', 'list')[1] or []])
     if LOAD == 'accounts': await_posts()
+    if LOAD == 'clients':
+        time.sleep(5)
+        for obj in list(objects): dump(obj)
     with open(f'{FOLDER}/all', 'w') as it:
         it.writelines(line for line in open(f'{FOLDER}/tickets') if json.loads(line)['kind'] not in ('worker', 'desk'))
-    try: subprocess.run([PROGRAM, 'read-all', f'{FOLDER}/all'], env={**os.environ, 'WHO': 'last'}, timeout=90)
+    try: LOAD == 'clients' or subprocess.run([PROGRAM, 'read-all', f'{FOLDER}/all'], env={**os.environ, 'WHO': 'last'}, timeout=90)
     except subprocess.TimeoutExpired: log('hung')
     for tenant in lasting:
         code, rows, _ = administer(tenant, 'object', 'list', tenant)
@@ -453,7 +491,7 @@ finally:
     for child in children: child.kill()
 if MODE == 'disks': shell(f'umount -l {FOLDER}/site/*/data')
 for name in os.listdir(FOLDER):
-    if not os.environ.get('KEEP_DATA') and name.startswith(('site', 'copy', 'backup', 'operated', 'only')) and not name.endswith('.rec'):
+    if not os.environ.get('KEEP_DATA') and name.startswith(('site', 'undo', 'copy', 'backup', 'operated', 'only')) and not name.endswith('.rec'):
         (shutil.rmtree if os.path.isdir(f'{FOLDER}/{name}') else os.remove)(f'{FOLDER}/{name}')
 code = code or subprocess.run([sys.executable, f'{HERE}/check_{"rollbacks" if ROLLBACKS else LOAD}.py', FOLDER]).returncode
 if code or os.environ.get('KEEP'): print('the record is in', FOLDER)
