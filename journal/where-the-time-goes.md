@@ -122,3 +122,25 @@ This is **one run** with the same faults, of 0645e641's `--release` build, on 50
 ## The release beside 0.5.0
 
 The question: on one set of small machines, is the release's calm p99 half of 0.5.0's, and do its changes to credit and to hand-backs still give no error under those faults? Machines differ more from set to set than builds do, so the two must take turns.
+
+These are 500 other machines again. The release is 944726eb as `--release`, and 0.5.0 was built alike, with no LTO. Each column is **one run**, in this order. Clocks agreed within 10 ms, and within 102 ms with faults.
+
+| | 0.6.0, seed 55903 | 0.5.0, 55903 | 0.5.0, 55904 | 0.6.0, 55904 | 0.6.0 with faults, 55905 |
+|---|---|---|---|---|---|
+| Bystanders' errors; broken references; violations | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| **Excess: median; 90%; p99,** ms | 5.0; 45; **422** | 3.7; 30; **324** | 3.6; 31; **186** | 2.9; 26; **154** | 3.6; 30; **178** |
+| Each machine's own p99: half; 90%; the worst | 213; 541; 3,899 | 137; 401; 2,916 | 112; 236; 983 | 82; 193; 2,556 | 111; 219; 1,802 |
+| Cores in grano's processes; that the hosts took | 74; 74 | 74; 65 | 74; 64 | 75; 50 | 79; not summed |
+| Thousand packets a second | 484 | 505 | 508 | 500 | 500 |
+| Setting up: half; 90%; the last, s | 6.8; 8.3; 9.5 | 6.3; 7.1; 8.1 | 6.3; 7.8; 9.3 | 6.3; 6.8; 7.5 | 6.0; 6.8; 7.6 |
+| Letting go and trying every ticket, s | 23; 31; 33 | 23; 31; 33 | 24; 31; 33 | 24; 31; 33 | 24; 31; 32 |
+| The least loaded 90%: computing; system calls; outside the process, % | 10; 4; 24 | 10; 4; 25 | 10; 4; 25 | 10; 4; 24 | 11; 4; 25 |
+| The same: disk; the host; idle, % | 0.1; 9; 53 | 0.1; 7; 54 | 0.1; 8; 53 | 0.1; 6; 56 | 0.1; 7; 53 |
+| The other 10%: the host; idle, % | 45; 19 | 47; 19 | 45; 20 | 39; 22 | 32; 24 |
+| The slowest shares that went through one of three machines | 64% | 67% | 32% | 48% | 40% |
+
+**The limit** was not measured on this set. On the two earlier ones, bare UDP had a median of 2.8 to 4.4 ms, and a p99 of 47 to 66 on the median machine.
+
+- **The calm p99 is not half of 0.5.0's, and is not shown to differ.** It fell from run to run, whichever the build, and so did the time that the hosts took.
+- **The last were slower machines.** In each calm run the one in most of the slowest shares had lost 55 to 73% of its core, of which grano used about a tenth. [A rebalance](placement.md) is meant for those, and has not been tried here.
+- **With faults, nobody else had an error again.** Tickets answered within 2.8 s. Victims recovered 10 s after the kills and 15 s after the pause, where the goal is 10. What is left is [the hand-back](hand-back-at-a-peak.md).
