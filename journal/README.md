@@ -264,6 +264,7 @@ These are roughly in order of age. Options that lost are in their decision's own
 - [Where the time goes](where-the-time-goes.md)
 - [Credit, owners and quicker takeovers, beside 0.5.0](credit-and-owners-beside-0.5.0.md)
 - [The stride, following and smaller tables, beside 0.5.0](stride-and-smaller-tables-beside-0.5.0.md)
+- [0.6.0, measured](0.6.0-measured.md)
 - [Three limits at a peak](three-limits-at-a-peak.md)
 - [Credit for each link](credit-for-each-link.md)
 
