@@ -59,6 +59,19 @@ impl<H: Host> Link<H> {
         awaited
     }
 
+    /// No earlier answer about these shut loans counts from now on. The question is behind all that has been written.
+    pub(crate) fn ask_holder_again(&mut self, is_meant: &impl Fn(&H::Gate) -> bool) {
+        let mut holds = Vec::from_iter(self.shutters.asking_holders.keys().copied());
+        holds.retain(|hold| {
+            self.is_open() && self.gates.loans.rows.get(hold).is_some_and(|(loan, _)| is_meant(H::lent(loan)))
+        });
+        for hold in holds {
+            let number = self.take_number();
+            self.tell(&Frame::ShutGate { hold, number, is_shut: true });
+            self.shutters.asking_holders.insert(hold, AskingHolder { number, is_done: false });
+        }
+    }
+
     pub(crate) fn on_gate_sent(&mut self, hold: u64, number: u64, is_done: bool) {
         if let Some(asking) = self.shutters.asking_holders.get_mut(&hold).filter(|it| it.number == number) {
             asking.is_done = is_done;

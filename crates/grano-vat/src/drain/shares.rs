@@ -54,6 +54,10 @@ impl Whole<'_> {
             is_first,
         )
     }
+
+    pub(super) fn ask_holders_of(&mut self, extent: &Extent) {
+        self.ask_holders_again(|gate| extent.closes(gate));
+    }
 }
 
 impl Extent {

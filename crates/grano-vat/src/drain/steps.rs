@@ -23,6 +23,8 @@ const LONGEST_HOLD: Duration = Duration::from_secs(4);
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 /// See [`Scope::is_hurried`].
 const MOMENT: Duration = Duration::from_millis(200);
+/// See [`Drain::have_passed_gates`].
+const FOR_FLUSH: Duration = Duration::from_millis(500);
 const SLICES_PER_POLL: usize = 4;
 const LOG_EVERY: Duration = Duration::from_millis(500);
 const LONGEST_COMMIT: Duration = Duration::from_secs(8);
@@ -46,6 +48,8 @@ pub struct Drain {
     sends: GatedSends,
     /// When those were listed, if they are all that the work has sent.
     all_listed: Option<Duration>,
+    /// The gates' holders have been asked since.
+    has_asked_holders: bool,
     /// The sessions that have stayed behind take no new one-way messages through this node's gates.
     slow_sessions: BTreeSet<SessionId>,
     /// Those on other nodes that it is waiting to hear from.
@@ -159,6 +163,7 @@ impl Drain {
             first_round: id,
             sends: GatedSends::default(),
             all_listed: None,
+            has_asked_holders: false,
             slow_sessions: BTreeSet::new(),
             blame: Blame::new(now),
             senders_missed: now,
@@ -319,6 +324,25 @@ impl Drain {
 
     fn list_sends(&mut self, state: &mut Whole<'_>) {
         self.sends = state.gated_sends(self.extent.tenure().map(|tenure| tenure.borrowers()).as_ref());
+        self.has_asked_holders = false;
+    }
+
+    /// Whether the listed messages have started, or at least those that wait behind a move's gates.
+    ///
+    /// A Flush covers all of a session's messages, also those on an answer that needs a call which this move is holding.
+    /// So if one is slow, the holders are asked, who count only what is behind the gates.
+    fn have_passed_gates(&mut self, state: &mut Whole<'_>) -> bool {
+        if state.have_started(&mut self.sends) {
+            return true;
+        } else if self.extent.is_stop() || self.all_listed.is_none_or(|it| state.host.awake - it < FOR_FLUSH)
+        {
+            return false;
+        } else if !self.has_asked_holders && state.have_left(&self.sends) {
+            state.ask_holders_of(&self.extent);
+            self.has_asked_holders = true;
+        }
+        self.holders = state.shut_loans_of(&self.extent, false);
+        self.has_asked_holders && self.holders.is_empty()
     }
 
     /// Begins a step, and a round with it.
@@ -476,7 +500,7 @@ impl Drain {
             self.list_sends(state);
         }
         let least = self.least_awaited(state).max(Standing::Promised);
-        if state.have_started(&mut self.sends)
+        if self.have_passed_gates(state)
             && !is_working
             && self.roll.has_none_from(least)
             && self.shut_senders(state)
@@ -523,17 +547,17 @@ impl Drain {
         if self.has_errands() && !is_late {
             self.all_listed = None;
             return false;
-        } else if self.all_listed.replace(state.host.awake).is_none() {
+        } else if self.all_listed.is_none() {
+            self.all_listed = Some(state.host.awake);
             self.list_sends(state);
         }
-        let stopping = &self.vat.stopping;
         let is_done = match self.extent.tenure() {
             // The gates end with the move.
-            Some(_) if self.vat.has_stopped_work() => stopping.has_committed.load(SeqCst),
-            _ => state.have_started(&mut self.sends),
+            Some(_) if self.vat.has_stopped_work() => self.vat.stopping.has_committed.load(SeqCst),
+            _ => self.have_passed_gates(state),
         };
         if is_done || is_late {
-            stopping.has_committed.fetch_or(self.extent.is_stop(), SeqCst);
+            self.vat.stopping.has_committed.fetch_or(self.extent.is_stop(), SeqCst);
             self.outcome = Some(Progress::Done);
         }
         false

@@ -13,6 +13,7 @@ mod grants;
 mod guarded_counts;
 mod handing_back;
 mod heist;
+mod hold_and_gates;
 mod holders;
 mod idling;
 mod instances;
