@@ -20,5 +20,6 @@ The wait after the cut does the same, or it would last its whole 8 s. The wire i
 **Cost.** A neighbour's message that was sent on an answer after the move had caught up, and that settles behind a gate later than that half second, is now lost and counted, like any other node's on a promise.
 
 **What is left.** Catching up still waits for whole Flushes, which is 4.75. In a traced audit that shared its cores with a build, one session kept a hand-back there for 12 s, and the try gave up without a hold.
+With the fix, on cores that were badly short (393 such seconds), a try still gave up and the next took 8 s. Its holds had running calls and new owed work for all of their 4 s, beside two tenants' moves. The fix has not been through the audit on cores of its own.
 
 **Tests.** `durable/hold_and_gates.rs`.
