@@ -66,7 +66,7 @@ impl Stage {
             sleep(SECOND).await;
             meanwhile.await
         };
-        Ok(tokio::try_join!(moving, later, async { running.await })?.0)
+        Ok(tokio::try_join!(moving, later, running)?.0)
     }
 }
 
