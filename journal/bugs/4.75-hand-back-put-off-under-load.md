@@ -33,7 +33,7 @@ In another trace, each round simply took seconds.
 **What is left now has an expected failure,** `neighbours_send_keeps_ledger.rs`. A sender cannot tell which of her imports are behind a lent gate. So a move flushes every session of its node with a node that holds one, and a Flush waits for all of that session's messages.
 One neighbour's message at an unrelated busy object is enough. That could be the Flush of 35 s, though nothing shows it. The cure is a Flush that covers only the messages behind the asker's gates, which their host can tell.
 
-**It has failed the short audit on eight cores,** in one of the first five runs with the fix of [4.860](4.860-new-session-inherits-a-warning.md). The host was busy: the audit counted 45 seconds in which a process was short of cores, but only five of them during the try. A keeper's try ran for its whole 45 s and gave up, naming one unfinished message of a guest and one node that had not said that it had sent all. Its next try took 9 s, and ended 0.2 s after the audit had stopped waiting for the home. Why the first never cut is not traced.
+**It has failed the short audit on eight cores,** in one of the first five runs with the fix of [4.860](4.860-new-session-inherits-a-warning.md). The host was busy: the audit counted 45 seconds in which a process was short of cores, but only five of them during the try. A keeper's try ran for its whole 45 s and gave up, naming one unfinished message of a guest and one node that had not said that it had sent all. Its next try took 9 s, and ended 0.2 s after the audit had stopped waiting for the home. The first probably never cut because of [4.890](4.890-hold-waits-for-itself.md).
 
 The same run shows a second thing. That try refused *calls* to the ledger's saved objects as "the peer is moving to another node", in spells of about 4 s that came every 10 s or so. That fits holds which failed: one that has lasted refuses calls from its own node, and sheds some from others (`drain/intake.rs`). [The manual](../../docs/stopping.md) says only that new calls wait.
 The checker follows the manual, and found 34 needless failures. It passes such refusals within 25 s of a fault, and in the 9 s before a hand-back that succeeds, so they show only in a long try. Neither the checker nor the manual has been changed.
