@@ -190,6 +190,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Threads in the simulator](threads-in-the-simulator.md)
 - [The ledger on the test network's clock](ledger-on-the-test-clock.md)
 - [Auditing from outside](outside-check.md)
+- [0.6.0, checked from outside](checked-from-outside-for-0.6.0.md)
 - [The audit overloads a host, and then kills it](audit-under-overload.md)
 - [The audit, short of cores](audit-short-of-cores.md)
 - [Checking 20 million deliveries without paying for it](checker.md)

@@ -37,3 +37,5 @@ One neighbour's message at an unrelated busy object is enough. That could be the
 
 The same run shows a second thing. That try refused *calls* to the ledger's saved objects as "the peer is moving to another node", in spells of about 4 s that came every 10 s or so. That fits holds which failed: one that has lasted refuses calls from its own node, and sheds some from others (`drain/intake.rs`). [The manual](../../docs/stopping.md) says only that new calls wait.
 The checker follows the manual, and found 34 needless failures. It passes such refusals within 25 s of a fault, and in the 9 s before a hand-back that succeeds, so they show only in a long try. Neither the checker nor the manual has been changed.
+
+**The outside check sees slow hand-backs on idle cores too,** where facets forward on saved references. [Its entry](../checked-from-outside-for-0.6.0.md#slow-hand-backs) has the runs. No expected failure stages that.
