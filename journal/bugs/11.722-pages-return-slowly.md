@@ -29,7 +29,7 @@ The real storm was run on eight cores that builds and other tests were also usin
 | The same | 32 s | 614 | **985** | 5,918 |
 | The same | 38 s in 45 s | 1,000 | | 6,052 |
 
-So it passed twice in four, both times when nginx had most of its core, and has yet to be run on idle cores. In two earlier tries on the crowded machine, at `c88502d9`, the pages had not all started within two minutes.
+So it passed twice in four, both times when nginx had most of its core, and stays listed. On eight idle cores all 1,000 were in after 45 s, in one run. In two earlier tries on the crowded machine, at `c88502d9`, the pages had not all started within two minutes.
 
 **The cost.** A hung home alone delays a keeper by one turn, as before. If the proxy is silent at the same time, the home may get the long turn.
 In the model, after a pause of up to a minute, a keeper was reached within 16 s before. Now, with two keepers, it is reached at once after a pause of up to 16 s, but 78 s after a longer one began. With one keeper it takes up to 15 s.
