@@ -1,0 +1,5 @@
+# 11.771: `narrow` throws on a reply that has failed (open)
+
+**Found by** [the check from outside](../checked-from-outside-for-0.6.0.md), whose JavaScript client crashed on it.
+
+**How it showed.** `narrow` threw at once when it was given a reply that had already failed. A call on that reply rejects instead, so whether a program must catch it there depends on timing.
