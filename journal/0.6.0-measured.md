@@ -49,3 +49,40 @@ In the first pair only `call` is slower, and the calm loads take the cores that 
 
 **The kind of those 93 violations was not kept.** To find out, 944726eb ran `rush-hour` with that seed and a million objects, on four cores that builds also used. It issued a quarter of its load, and had 353 violations, all of P4.
 The eight that were noted are objects that were freed 60 to 73 s after their last holder let go, which is [10.2](../docs/known-issues.md#hangs-and-outages). So the 93 probably were too. 0.5.0's starved run had none.
+
+## The bad minute
+
+The new build is c352eaac, with seeds 56111 to 56113. The waits are of a whole turn, which also had the small cases, and for 0.6.0 `big-tenant`. [The manual](../docs/performance.md#a-bad-minute) plots each second's p99.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| The cores waited for their host, s | **433**; 7; 1 | 85; 24; **1,490** |
+| Valid | No; yes; yes | Yes; yes; no |
+| Violations | 0; 0; 0 | 0; 0; 0 |
+| Bystander errors | 1,806,186; 11,392; 278,389 | 0; 0; 7,739,243 |
+| Their broken references | 0; 15,678; 0 | 0; 0; 0 |
+| Share excess, median, ms | 39; 4.5; 4.5 | 11.9; 9.7; 3,801 |
+| Its p99 | Over 1% failed in each | 72; 41; over 1% failed |
+| Its worst second | The same | 672; 283; over 1% failed |
+| Tickets answer, s | 5.8; 5.0; 5.0 | 2.8; 2.8; 5.1 |
+| Victims recover, s | Not seen | 13; 12; not seen |
+| Cores, over the whole load | 17.5; 17.1; 16.9 | 12.8; 12.8; 14.8 |
+| `big-tenant`: valid; errors | Not run | Yes, 0; yes, 0; no, 3,094,467 and 15,848 broken references |
+| Its share p99 excess; its worst second, ms | | 53, 70; 52, 75; over 1% failed |
+| Its cores | | 8.2; 8.2; 9.0 |
+
+- **In its two valid runs `big-tenant` met its goals,** which it had not done before [backlogs were mended](backlogs-that-keep-themselves-up.md).
+- In the two valid runs of `bad-minute`, every second over 100 ms came after the dead node's return.
+- **Between the kill and the return, 0.5.0 is the quicker,** with a p99 of mostly 8 to 20 ms against 19 to 47. Its calm seconds are quicker too. That fits what [the stride](stride.md) costs.
+
+## Beside Erlang
+
+Erlang/OTP 29.0.1 ran just before each of those runs of c352eaac, with one scheduler for each party, `delay_send`, and no encryption or signatures. The goal was twice its rate.
+
+| Thousands a second | Erlang | 0.6.0 | Ratio |
+|---|---|---|---|
+| `call`, beside 1,024 in flight | 391; 584; 627 | 584; 1,078; 1,041 | 1.5; 1.8; 1.7 |
+| `call --in-flight 64` | 224; 332; 362 | 422; 755; 713 | 1.9; 2.3; 2.0 |
+| `oneway` | 727; 1,118; 1,256 | 883; 1,503; 1,383 | 1.2; 1.3; 1.1 |
+| `share`, beside the better of 64 and 1,024 in flight | 69; 99; 97 | 95; 164; 164 | 1.4; 1.7; 1.7 |
+| The same, beside Erlang's shares of one object | 179; 242; 288 | | 0.5; 0.7; 0.6 |
