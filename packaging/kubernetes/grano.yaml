@@ -57,7 +57,7 @@ spec:
       initContainers:
         # So that a node sees no key but its own.
         - name: own-files
-          image: grano:0.6.0
+          image: grano:0.7.0
           command:
             - sh
             - -ec
@@ -73,7 +73,7 @@ spec:
             - { name: config, mountPath: /etc/grano }
       containers:
         - name: grano
-          image: grano:0.6.0
+          image: grano:0.7.0
           command: [grano, node]
           env:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
