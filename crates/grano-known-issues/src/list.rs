@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 /// An open bug.
 pub struct Issue {
-    /// As in `docs/known-issues.md`.
+    /// As in the README's known issues.
     pub id: String,
     /// Its test, or why it has none.
     pub test: Result<Test, String>,
@@ -32,10 +32,17 @@ pub struct Test {
     pub kind: Kind,
     /// When it is killed.
     pub seconds: u32,
-    /// A script's file, or a case's name and `.rs`.
+    /// A script's file, a find's folder and file, or a case's name and `.rs`.
     pub file: String,
-    /// What it must say after `BUG: `.
+    /// What it must say after `BUG: `, or before a bare `BUG`.
     pub reason: String,
+}
+
+impl Test {
+    /// Its source, if it is in Python.
+    pub fn script(&self) -> PathBuf {
+        source(if self.file.contains('/') { "finds" } else { "scripts" }).join(&self.file)
+    }
 }
 
 impl FromStr for Issue {
@@ -68,7 +75,7 @@ pub fn source(path: &str) -> PathBuf {
 /// Reads the list. It fails if the manual has other ids, or if the list names other tests than there are.
 pub fn read() -> Result<Vec<Issue>> {
     let issues = parse(&fs::read_to_string(source("list.txt"))?)?;
-    let bugs = fs::read_to_string(source("../../docs/known-issues.md"))?;
+    let bugs = fs::read_to_string(source("../../README.md"))?;
     let guarantees = fs::read_to_string(source("../../docs/guarantees.md"))?;
     let described = bugs_in(&bugs).chain(assumptions_in(&guarantees));
     agree(issues.iter().map(|issue| &*issue.id), "the known issues and assumptions", described)?;
@@ -78,6 +85,15 @@ pub fn read() -> Result<Vec<Issue>> {
         let entry = entry?;
         if entry.file_type()?.is_file() {
             files.push(entry.file_name().to_string_lossy().into_owned());
+        }
+    }
+    for folder in fs::read_dir(source("finds"))? {
+        let folder = folder?;
+        for entry in fs::read_dir(folder.path())? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() && entry.file_name() != "rig.py" {
+                files.push(format!("{}/{}", folder.file_name().display(), entry.file_name().display()));
+            }
         }
     }
     let tests = issues.iter().flat_map(|issue| &issue.test);
@@ -90,9 +106,9 @@ fn parse(list: &str) -> Result<Vec<Issue>> {
     lines.map(|line| line.parse().with_context(|| format!("list.txt has `{line}`"))).collect()
 }
 
-/// The ids of the lines `- **ID** ...`.
-fn bugs_in(page: &str) -> impl Iterator<Item = &str> {
-    let items = page.lines().filter_map(|line| line.strip_prefix("- "));
+/// The ids of the lines `- **ID** ...` in the section "Known issues".
+fn bugs_in(readme: &str) -> impl Iterator<Item = &str> {
+    let items = section(readme, "## Known issues").filter_map(|line| line.strip_prefix("- "));
     items.map(|item| item.split("**").nth(1).unwrap_or(item))
 }
 
@@ -129,7 +145,8 @@ fn distinct<'a>(names: impl Iterator<Item = &'a str>, place: &str) -> Result<BTr
 mod tests {
     use super::*;
 
-    const BUGS: &str = "# Known issues\n**0.1** A\n## Hangs\n- **1.1** B\n## Next\n- **1.2** C";
+    const BUGS: &str =
+        "- **0.1** A\n## Known issues\n### Hangs\n- **1.1** B\n### More\n- **1.2** C\n## Next\n- **0.2** D";
 
     #[test]
     fn the_list_must_name_each_of_the_manuals_bugs_once() {

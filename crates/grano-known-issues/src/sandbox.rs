@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
 
-use crate::list::{Test, source};
+use crate::list::Test;
 
 /// How a run ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +37,7 @@ impl Sandbox {
     /// since the kernel empties a process namespace when its first process, `timeout`, ends.
     pub fn run(&self, test: &Test) -> Result<Outcome> {
         let (folder, log) = (tempfile::tempdir()?, self.log(test));
-        fs::create_dir_all(self.built.join("known-issues"))?;
+        fs::create_dir_all(log.parent().context("the log has no folder")?)?;
         let output = File::create(&log)?;
 
         let mut command = Command::new("unshare");
@@ -47,9 +47,10 @@ impl Sandbox {
         command.args(["sh", "-ec", r#"ip link set lo up; mount -t tmpfs none /dev/shm; exec "$@""#, "sh"]);
         match test.file.strip_suffix(".rs") {
             Some(case) => command.arg(self.built.join("examples/case")).arg(case),
-            None => command.args(["python3", "-Bu"]).arg(source("scripts").join(&test.file)),
+            None => command.args(["python3", "-Bu"]).arg(test.script()),
         };
         command.env("GRANO", self.built.join("grano")).env("PROBE", self.built.join("examples/probe"));
+        command.env("PROGRAMS", self.built.join("examples")).env("PYTHONDONTWRITEBYTECODE", "1");
         command.env_remove("GRANO_CONFIG").env_remove("GRANO_ADMIN").env_remove("GRANO_LOG");
         command.current_dir(&folder).env("TMPDIR", folder.path());
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
@@ -59,10 +60,12 @@ impl Sandbox {
 }
 
 fn judge(code: Option<i32>, output: &str, reason: &str) -> Outcome {
-    let mut bugs = output.lines().filter_map(|line| line.strip_prefix("BUG: "));
+    let bugs = output.lines().filter_map(|line| line.strip_prefix("BUG: "));
+    // A bare verdict follows what its script saw.
+    let seen = output.split_once("\nBUG\n").map(|(seen, _)| seen);
     match code {
         Some(0) => Outcome::Passed,
-        Some(1) if bugs.any(|bug| bug.contains(reason)) => Outcome::Shown,
+        Some(1) if bugs.chain(seen).any(|bug| bug.contains(reason)) => Outcome::Shown,
         Some(124 | 137) => Outcome::TimedOut,
         _ => Outcome::Trouble,
     }
@@ -78,5 +81,7 @@ mod tests {
         assert_eq!(judge(Some(1), "BUG: the node hangs", "lines are lost"), Outcome::Trouble);
         assert_eq!(judge(Some(1), "Traceback\n  bug('lines are lost')", "lines are lost"), Outcome::Trouble);
         assert_eq!(judge(Some(0), "BUG: 3 lines are lost", "lines are lost"), Outcome::Passed);
+        assert_eq!(judge(Some(1), "3 lines are lost\nBUG\n", "lines are lost"), Outcome::Shown);
+        assert_eq!(judge(Some(1), "the node hangs\nBUG\n", "lines are lost"), Outcome::Trouble);
     }
 }

@@ -10,12 +10,14 @@ mod cases {
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
     pub mod empty_objects_fill_memory;
+    pub mod holders_share_call_keys;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
     pub mod neighbours_send_keeps_ledger;
     pub mod neighbours_share_does_not_follow;
     pub mod old_restore_revives_saved_reference;
+    pub mod old_ticket_opens_namesake;
     pub mod open_tickets_fill_budget;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
@@ -39,6 +41,8 @@ fn main() -> Fallible<()> {
         "share_does_not_follow" => finish(virtual_time()?, share_does_not_follow::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
+        "holders_share_call_keys" => finish(virtual_time()?, holders_share_call_keys::run()),
+        "old_ticket_opens_namesake" => finish(virtual_time()?, old_ticket_opens_namesake::run()),
         "late_free" => late_free::run(),
         "neighbours_send_keeps_ledger" => finish(virtual_time()?, neighbours_send_keeps_ledger::run()),
         "neighbours_share_does_not_follow" => {
