@@ -9,7 +9,7 @@ PROGRAM = """
 const reply = me.open(args[0]), failure = reply.catch(() => {});
 if (args[1] === 'late') await failure;
 try {
-  await grano.narrow(reply, 'viewer').catch(() => {});
+  grano.narrow(reply, 'viewer');
 } catch {
   console.log('threw');
 }

@@ -1,15 +1,15 @@
-"""A node whose fleet file is read-only takes a change all the same, or the command that made it fails."""
+"""A node whose fleet file is read-only catches up with a change that it missed, or is not ready."""
 
-from rig import CONTROL, Node, bug, fleet, new_address, shell, soon, start_all
+from rig import CONTROL, Node, bug, fleet, new_address, shell, soon
 
-nodes = fleet(4, start=False)
+nodes = fleet(6)
+absent = nodes[4]
+absent.stop()
 if not CONTROL:
-    for node in nodes[1:]:
-        shell(f"mount --bind -o ro {node.folder}/fleet.toml {node.folder}/fleet.toml")
-start_all(nodes)
-added = nodes[0].run("fleet", "add", "added", "-a", new_address())
-print(added.said)
-if added.returncode == 0:
-    key = Node("added").key
-    if not soon(lambda: all(key in node.ok("fleet", "list") for node in nodes), 15, every=1):
-        bug("the command succeeded, and a running node does not list the new one")
+    shell(f"mount --bind -o ro {absent.folder}/fleet.toml {absent.folder}/fleet.toml")
+nodes[0].ok("fleet", "add", "added", "-a", new_address(), "--keeper", nodes[0].id, "--keeper", nodes[1].id)
+key = Node("added").key
+absent.start()
+soon(absent.is_ready)
+if not soon(lambda: key in absent.ok("fleet", "list") or not absent.is_ready(), 20, every=1):
+    bug("a ready node does not list the new one")

@@ -1,35 +1,26 @@
 """A node that is too busy for one worker starts another, also if its links use TCP."""
 
 import subprocess
-import sys
+from collections import Counter
 from pathlib import Path
 
-from rig import CONTROL, bug, drop_packets, lone, soon
+from rig import CONTROL, GRANO, bug, soon
 
-CLIENT = """
-import asyncio, sys, grano
-async def main():
-    async with grano.connect() as me:
-        document = await me.open(sys.argv[1])
-        while True:
-            await asyncio.gather(*[document.read() for _ in range(200)], return_exceptions=True)
-asyncio.run(main())
-"""
-
-node = lone()
-tickets = [node.make("document", "plan", f"tenant{number}") for number in range(4)]
-if not CONTROL:
-    drop_packets("meta l4proto udp")
-clients = [subprocess.Popen([sys.executable, "-c", CLIENT, ticket]) for ticket in tickets]
+settings = ["nodes=3", "peers=300", "objects=20000", "persistent=[100,1,1,1]", "duration_s=12"]
+settings += ["msg_rate=400000", f"tcp_only={[] if CONTROL else [0, 1, 2]}"]
+workload = Path(__file__).parents[3] / "workloads/hot-node.toml"
+command = [GRANO, "bench", "run", str(workload), *[f"--set={setting}" for setting in settings]]
+bench = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
 
 
-def workers() -> int:
-    """Each has a watchdog."""
-    return sum(
-        "watchdog" in name.read_text() for name in Path(f"/proc/{node.process.pid}/task").glob("*/comm")
-    )
+def has_second_worker() -> bool:
+    """Each worker has a watchdog."""
+    names = subprocess.run(["ps", "-eLo", "pid=,comm="], capture_output=True, text=True).stdout.splitlines()
+    return any(count > 1 for count in Counter(it.split()[0] for it in names if "watchdog" in it).values())
 
 
-if not soon(lambda: workers() > 1, 20, every=1):
-    assert all(client.poll() is None for client in clients)
-    bug("the node still has one worker")
+soon(lambda: has_second_worker() or bench.poll() is not None, 100, every=0.5)
+if bench.poll() is not None:
+    report = bench.communicate()[0]
+    assert "bystanders" in report, report
+    bug("each node kept one worker")
