@@ -1,6 +1,7 @@
 //! One run of one test, in namespaces of its own.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
@@ -41,7 +42,11 @@ impl Sandbox {
         let output = File::create(&log)?;
 
         let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]);
+        // A user namespace has only one group, and some tests tell their nodes' packets apart by theirs.
+        if output.metadata()?.uid() != 0 {
+            command.arg("--map-root-user");
+        }
+        command.args(["--net", "--pid", "--mount-proc", "--kill-child"]);
         command.args(["timeout", "--foreground", "--signal=KILL", &test.seconds.to_string()]);
         // A node that is killed leaves files in /dev/shm.
         command.args(["sh", "-ec", r#"ip link set lo up; mount -t tmpfs none /dev/shm; exec "$@""#, "sh"]);
