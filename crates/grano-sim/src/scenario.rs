@@ -83,6 +83,17 @@ pub fn run_sharing_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     })
 }
 
+/// Runs a world of several workers, in which threads are held up and each finds the others' links busy.
+pub fn run_busy_links_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
+    judge(seed, || {
+        let mut run = Run::with_workers(seed, 2 + (seed % 2) as usize, trace);
+        run.world.interleave();
+        run.world.clog_links();
+        run.play();
+        (run.world.finish(), run.world.summary())
+    })
+}
+
 /// Runs only a seed's world in which threads are held up at random. Every fourth has membranes.
 pub fn run_threads_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
     judge(seed, || {

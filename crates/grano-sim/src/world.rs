@@ -63,6 +63,8 @@ pub struct World {
     pub(crate) grain: Duration,
     /// See [`World::interleave`].
     pub(crate) interleaves: bool,
+    /// See [`World::clog_links`].
+    pub(crate) clogs_links: bool,
 }
 
 impl World {
@@ -90,6 +92,7 @@ impl World {
             laziness: 0.0,
             grain: Duration::ZERO,
             interleaves: false,
+            clogs_links: false,
             setup,
             clock,
             rng,

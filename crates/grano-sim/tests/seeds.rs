@@ -1,6 +1,6 @@
 //! A fixed set of random runs.
 
-use grano_sim::{run_large_seed, run_seed, run_sharing_seed, run_threads_seed, search};
+use grano_sim::{run_busy_links_seed, run_large_seed, run_seed, run_sharing_seed, run_threads_seed, search};
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
@@ -13,6 +13,13 @@ fn fixed_seeds_keep_every_promise_while_threads_are_held_up() {
     let summary = search(0..500, |seed| run_threads_seed(seed, false))
         .unwrap_or_else(|failure| panic!("{failure} --threads"));
     assert!(summary.deliveries > 25_000 && summary.errors > 2500 && summary.frees > 2500, "{summary:?}");
+}
+
+#[test]
+fn a_step_for_a_busy_link_is_left_exactly_once() {
+    let summary = search(0..40, |seed| run_busy_links_seed(seed, false))
+        .unwrap_or_else(|failure| panic!("{failure}, with busy links"));
+    assert!(summary.deliveries > 1000, "{summary:?}");
 }
 
 /// In this world a piped message is declined, and gains its guard only when it is sent again.

@@ -11,9 +11,11 @@ use crate::call::{Payload, Recipient, Responder};
 use crate::cap::{Cap, Kind, Remote};
 pub use crate::flat::holds_one_lock;
 use crate::gate::{Gate, GateSpec};
+use crate::mailbox::{Delivery, Metered, Source};
 use crate::peer::Peer;
 use crate::sends::{Counted, SharedSends};
 use crate::turn::{Context, Late};
+use crate::vat::Vat;
 
 fn remote(cap: &Cap) -> Result<&Remote> {
     match &cap.end().0 {
@@ -104,4 +106,19 @@ pub fn put_gate_on(holder: &Arc<Peer>, cap: &Cap, name: GateName) -> Cap {
         Some(Change::Out(Outward { gates, note, is_echo: false, limits: Box::default() })),
         Vec::new(),
     )
+}
+
+/// What this worker has done wrong with its steps for busy links. Each must be left exactly once.
+pub fn misplaced_steps(vat: &Vat) -> Option<&'static str> {
+    let state = vat.lock();
+    let mailboxes = state.host.tenants.iter().flatten().map(|tenant| &tenant.mailbox);
+    let mut waiting =
+        mailboxes.flat_map(|it| it.backlogs.messages().chain(&it.aside).chain(it.sidings.messages()));
+    let keeps_credit = |it: &Delivery| {
+        matches!(it.metered, Metered::AtObject | Metered::Held)
+            && matches!(&it.source, Source::Remote(_, receipt) if !receipt.is_set_aside())
+    };
+    let dropped =
+        waiting.any(keeps_credit).then_some("a message keeps its credit while it waits at its object");
+    dropped.or((state.repeated_steps() > 0).then_some("a step has been left twice"))
 }

@@ -8,7 +8,7 @@ mod workers;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use grano_vat::{WorkerId, as_worker};
+use grano_vat::{WorkerId, as_worker, probe};
 
 use crate::held_up::{self, HeldUp, MOST_HELD, Stretch, Thread};
 use crate::world::World;
@@ -24,6 +24,11 @@ impl World {
         self.interleaves = true;
         held_up::adopt_thread(self.shared.clone());
         (0..self.machines.len()).for_each(|node| self.keep_errands(node, true));
+    }
+
+    /// From now on, links also seem busy at random to the workers that do not own them.
+    pub fn clog_links(&mut self) {
+        self.clogs_links = true;
     }
 
     /// The next of a node's threads that is held up stays so for `span`.
@@ -47,6 +52,9 @@ impl World {
         self.resume_due(node, |rng| rng.usize(..8));
         let (worker, reader) = (self.any_free_worker(node), self.any_free_worker(node));
         self.read_on(node, reader);
+        if self.clogs_links && self.rng.bool() {
+            self.run_beside_busy_links(node, worker);
+        }
         let machine = &self.machines[node];
         let has_jobs = || as_worker(worker, || machine.vat.has_jobs());
         if machine.held_up.threads.len() < MOST_HELD && self.rng.u8(..4) == 0 && has_jobs() {
@@ -59,6 +67,16 @@ impl World {
             }
         }
         self.carry_some(node);
+    }
+
+    fn run_beside_busy_links(&mut self, node: usize, worker: WorkerId) {
+        self.note_step(node, format_args!("its links seem busy"));
+        let vat = self.machines[node].vat.clone();
+        as_worker(worker, || vat.links().feign_busy_links());
+        for _ in 0..self.rng.usize(1..20) {
+            as_worker(worker, || vat.run(1));
+            assert_eq!(as_worker(worker, || probe::misplaced_steps(&vat)), None);
+        }
     }
 
     fn resume_due(&mut self, node: usize, interludes: fn(&mut fastrand::Rng) -> usize) {

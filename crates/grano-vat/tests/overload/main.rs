@@ -4,9 +4,11 @@
 #[path = "../short_steps/doc.rs"]
 mod doc;
 mod far;
+mod gaps;
 mod guests;
 mod heartbeats;
 mod links;
+mod memory;
 #[expect(dead_code)]
 #[path = "../short_steps/net.rs"]
 mod net;

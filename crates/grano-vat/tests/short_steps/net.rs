@@ -69,6 +69,10 @@ impl Net {
         Net { nodes, muted: None, docs: Default::default(), wires: Vec::new(), peers: 0 }
     }
 
+    pub fn doc(&self, node: usize) -> Doc {
+        self.docs[node].clone()
+    }
+
     pub fn shelf(&self, node: usize) -> MutexGuard<'_, Shelf> {
         self.docs[node].0.lock().unwrap()
     }
@@ -79,7 +83,7 @@ impl Net {
         let mut seed = [0xff; 32];
         seed[..8].copy_from_slice(&self.peers.to_le_bytes());
         let peer = self.nodes[node].vat.add_peer(SecretKey::from_seed(seed));
-        peer.set_root(peer.host(Box::new(self.docs[node].clone())));
+        peer.set_root(peer.host(Box::new(self.doc(node))));
         peer
     }
 

@@ -1,5 +1,6 @@
 //! A node with two workers, each of which owns one link. Neither may wait for the other.
 
+mod busy_links;
 mod clearance;
 
 use std::cell::RefCell;

@@ -3,14 +3,14 @@
 use super::*;
 
 /// An object that the northern worker has claimed, with message 0 waiting. The south's reference to it, and its log.
-fn claimed(star: &Star) -> (Cap, Log) {
+pub fn claimed(star: &Star) -> (Cap, Log) {
     let (_, [north, south], log) = star.hub_log();
     north.send(note(0, &[])).unwrap();
     star.read(NORTH);
     (south, log)
 }
 
-fn run_north(star: &Star) {
+pub fn run_north(star: &Star) {
     star.as_owner(NORTH, || star.hub.run(1000));
 }
 

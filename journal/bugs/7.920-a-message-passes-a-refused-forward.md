@@ -1,0 +1,13 @@
+# 7.920: a later message starts past a refused forward
+
+**Found by** a model testing the runtime's threads.
+
+**How it showed.** A facet forwarded `write` and `commit`, both one-way. Their target refused `write` at a quota. With packets lost, `commit` started in a tenth of the rounds.
+
+**Cause.** The target held later messages until its Fail was acknowledged. The facet's node answers that Fail with a Break, which is in one batch, while the acknowledgement is in every batch. If the Break's batch was lost, the next let the held messages start.
+
+**Fix.** Whoever makes a gap closes it: a host that refuses a call for a one-way message breaks the session in that step.
+
+**Test.** `no_one_way_forward_starts_behind_one_that_was_refused`.
+
+**Cost.** None. The session broke a round trip later anyway.
