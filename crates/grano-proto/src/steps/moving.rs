@@ -41,19 +41,6 @@ impl<H: Host> Link<H> {
         }
     }
 
-    /// Whether nothing that the session's other peer has accepted can be lost by not waiting for her.
-    pub(crate) fn only_follows(&self, s: SessionSlot) -> bool {
-        let session = &self.sessions[s];
-        session.exports > 0 && session.following == session.exports && self.spares_followers(s)
-    }
-
-    /// Whether each export of the session that its holder takes to follow will do so.
-    pub(crate) fn spares_followers(&self, s: SessionSlot) -> bool {
-        let peer = self.sessions[s].peer;
-        let mut tied = self.following.with_neighbours.range((s, ExportId::ROOT)..=(s, ExportId(u64::MAX)));
-        self.host.has_successor(peer) && (tied.next().is_none() || !self.host.moves_alone(peer))
-    }
-
     pub(crate) fn followers_of(&self, peer: PeerId) -> Vec<Follower<H::Cap>> {
         let follower = |s: SessionSlot| {
             let exports = self.following.exports.range((s, ExportId::ROOT)..=(s, ExportId(u64::MAX)));

@@ -15,6 +15,7 @@
 mod awaited;
 mod blame;
 mod counting;
+mod cut;
 mod facets;
 mod first_forwards;
 mod intake;

@@ -14,7 +14,7 @@ use grano_wire::PublicKey;
 
 use super::facets::Fed;
 use super::roll::TENANTS_AT_ONCE;
-use super::steps::Drain;
+use super::steps::{Drain, LONGEST_HOLD};
 use crate::owed::{Extent, PATIENCE, Scope, Step};
 use crate::vat::State;
 use crate::workers::Whole;
@@ -89,6 +89,58 @@ impl Drain {
         self.roll.has_none_from(if is_shut { Standing::Holder } else { Standing::Newcomer })
             && !self.awaits_feeds(state)
             && self.shut_senders(state)
+    }
+
+    /// For each look at a hold. A move's takes no more messages on promises once it has waited for those.
+    pub(super) fn close_to_senders(&mut self, state: &mut Whole<'_>) {
+        let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
+        let has_waited = self.scope(state).has_held_long(now) && self.roll.has_none_from(Standing::Promised);
+        self.scope(state).is_closed |=
+            !self.extent.is_stop() && (has_waited || held >= LONGEST_HOLD - PATIENCE);
+    }
+
+    /// Whether its tenants keep no one-way message on a reference that follows.
+    pub(super) fn has_sent_to_followed(&mut self, state: &mut Whole<'_>, held: Duration) -> bool {
+        let following = state.followers_with_sends(|it| self.extent.has(Some(it)));
+        if held >= PATIENCE {
+            // Two that follow each other would otherwise wait for as long as they both send.
+            self.slow_sessions.extend(&following);
+        }
+        following.is_empty()
+    }
+
+    /// Whether a hold may cut: its work has ended, and no one-way message is at a sender or behind a gate.
+    pub(super) fn have_all_sends_come(&mut self, state: &mut Whole<'_>, is_working: bool) -> bool {
+        // Each list costs a round trip, so it is made when the work has ended.
+        if is_working {
+            self.all_listed = None;
+        } else if self.all_listed.is_none() {
+            self.all_listed = Some(state.host.awake);
+            self.list_sends(state);
+        }
+        let least = self.least_awaited(state).max(Standing::Promised);
+        state.have_started(&mut self.sends)
+            && !is_working
+            && self.roll.has_none_from(least)
+            && self.shut_senders(state)
+    }
+
+    /// Whether those that a hold still waits for are behind. A session that has only just been asked is not.
+    pub(super) fn has_waited_for_sends(&self, now: Duration, held: Duration) -> bool {
+        self.all_listed.map_or(held, |listed| now - listed) >= PATIENCE
+    }
+
+    /// After the cut, while saves are under way. Their output is yet to be sent.
+    pub(super) fn expect_more_sends(&mut self) {
+        self.all_listed = None;
+    }
+
+    /// After the last saves: whether what they sent through this node's gates has started.
+    pub(super) fn have_last_sends_started(&mut self, state: &mut Whole<'_>) -> bool {
+        if self.all_listed.replace(state.host.awake).is_none() {
+            self.list_sends(state);
+        }
+        state.have_started(&mut self.sends)
     }
 
     /// For a drain that goes on. A sender that still has messages stays shut, like a tenant that stays behind.
