@@ -85,6 +85,11 @@ async fn a_cluster_and_a_backup_from_4941232_open_whole() {
     open_whole("4941232", check_sharing).await;
 }
 
+#[tokio::test]
+async fn a_cluster_and_a_backup_from_b49e504_open_whole() {
+    open_whole("b49e504", check_sharing).await;
+}
+
 async fn open_whole(commit: &str, check_more: fn(&Site)) {
     let archive = format!("{}/tests/cli/released/{commit}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     // Tickets carry the fixture's addresses, so runs of this test take turns at them.

@@ -28,8 +28,8 @@ fn a_folder_is_private_locked_and_versioned() {
     drop(folder);
     drop(Folder::open(&path).unwrap());
 
-    fs::write(path.join("FORMAT"), "grano data folder, format 8\n").unwrap();
-    assert!(refusal(Folder::open(&path)).contains("has format 8, but this grano reads only up to 7"));
+    fs::write(path.join("FORMAT"), "grano data folder, format 9\n").unwrap();
+    assert!(refusal(Folder::open(&path)).contains("has format 9, but this grano reads only up to 8"));
 }
 
 #[tokio::test]

@@ -2,8 +2,10 @@
 //!
 //! `write.rs` made the fixtures, and says what is in them.
 
+mod accounts;
 mod neighbours;
 mod objects;
+mod owed;
 mod restored;
 mod sharing;
 mod sites;
@@ -68,6 +70,7 @@ versions! {
     from_d110e4e: Version { commit: "d110e4e", has_sharing: true, ends_with_desk: true },
     from_5236d93: Version { commit: "5236d93", has_sharing: true, ends_with_desk: true },
     from_4941232: Version { commit: "4941232", has_sharing: true, ends_with_desk: true },
+    from_b49e504: Version { commit: "b49e504", has_sharing: true, ends_with_desk: true },
 }
 
 /// An unpacked fixture, and a client that holds its tickets.
@@ -267,7 +270,7 @@ async fn a_killed_nodes_folder_opens_whole_and_takes_changes(version: Version) -
     node.peers().await?;
     assert_eq!(
         fs::read_to_string(release.path().join("data/FORMAT")).unwrap(),
-        "grano data folder, format 7\n"
+        "grano data folder, format 8\n"
     );
     release.check_tickets().await?;
     release.check_that_revoking_reaches_descendants(&node).await?;

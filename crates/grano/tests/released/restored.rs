@@ -9,7 +9,7 @@ use grano::{Any, ErrorKind, Node, Result, Ticket};
 use crate::neighbours::{Drawer, Paper, roll_back, start, start_restored};
 use crate::unpack;
 
-const COMMITS: [&str; 2] = ["5236d93", "4941232"];
+const COMMITS: [&str; 3] = ["5236d93", "4941232", "b49e504"];
 
 type Tickets = BTreeMap<String, Ticket>;
 

@@ -4,6 +4,7 @@
 //! cargo run --example write_release -- crates/grano/tests/released/COMMIT
 //! ```
 
+mod accounts;
 mod neighbours;
 mod objects;
 mod sites;
@@ -15,8 +16,10 @@ use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use grano::{Bytes, Node, Peer, Ticket};
+use grano::testing::Network;
+use grano::{Bytes, CallKey, Node, Peer, Ticket};
 
+use crate::accounts::{Account, HOUR};
 use crate::neighbours::{Drawer, Paper};
 use crate::objects::{
     Clicker, Counter, Desk, Exact, Fields, Fleeting, Keyring, Note, Peephole, Tables, anything,
@@ -26,6 +29,7 @@ use crate::objects::{
 async fn main() -> Result<()> {
     let out = PathBuf::from(std::env::args().nth(1).context("name a folder for the fixtures")?);
     fs::create_dir_all(&out)?;
+    write_owed(&out.join("owed.tar.gz")).await?;
     write_lone(&out.join("lone.tar.gz")).await?;
     write_group(&out.join("group.tar.gz")).await?;
     write_restored(&out.join("restored.tar.gz")).await
@@ -111,6 +115,87 @@ async fn write_restored(archive: &Path) -> Result<()> {
     node.backup(folder.join("backup")).await?;
     fs::write(folder.join("tickets.json"), serde_json::to_string_pretty(&tickets)?)?;
     node.shutdown().await;
+    pack(folder, archive)
+}
+
+/// Alice has posts and alarms waiting, under each kind of access and on each kind of saved reference. Bob's node was
+/// stopped before she posted to him. Her node and she have a backup each.
+async fn write_owed(archive: &Path) -> Result<()> {
+    let (scratch, network) = (tempfile::tempdir()?, Network::new());
+    let folder = scratch.path();
+    let payer = accounts::start(&network, folder, "payer").await?;
+    let payee = accounts::start(&network, folder, "payee").await?;
+    let (alice, carol, bob) =
+        (payer.peer("alice").await?, payer.peer("carol").await?, payee.peer("bob").await?);
+    let client = network.peer().await;
+    network.set_date(&client, accounts::written());
+
+    let (mut tickets, mut ending, mut routes) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+    for host in [&alice, &carol, &bob] {
+        let name = host.name().unwrap();
+        host.create("account", Account::default()).await?;
+        let mint = || host.mint::<Account>("account");
+        let (grant, revoked) = (mint().label(name).outright().await?, mint().outright().await?);
+        let (login, ended) =
+            (host.log_in(grant.id(), 48 * HOUR).await?, host.log_in(grant.id(), 48 * HOUR).await?);
+        let open = async |ticket| client.open::<Account>(ticket).await;
+        let plain = open(grant.ticket()).await?;
+        let ways = [
+            ("editor", plain.narrow(Account::EDITOR).expires_in(48 * HOUR)),
+            ("expired", plain.narrow(Account::EDITOR).expires_in(HOUR / 2)),
+            ("viewer", plain.narrow(Account::VIEWER)),
+            ("login", open(login.ticket()).await?),
+            ("logged out", open(ended.ticket()).await?),
+            ("revoked", open(revoked.ticket()).await?),
+            ("plain", plain),
+        ];
+        routes.extend(ways.map(|(way, account)| ((name, way), account)));
+        ending.extend([(host, revoked.id()), (host, ended.id())]);
+        tickets.insert(format!("{name}'s login"), login.into_ticket());
+        tickets.insert(name.to_owned(), grant.into_ticket());
+    }
+
+    let hers = &routes[&("alice", "plain")];
+    for ((name, way), account) in routes.iter().filter(|((name, _), _)| *name != "alice") {
+        hers.add_payee(format!("{name} {way}"), account).await?;
+    }
+    hers.pay("bob plain", "delivered", false).await?;
+    for (name, through) in [("neighbour", "carol"), ("other node", "bob")] {
+        routes[&(through, "plain")].add_payee("alice", hers).await?;
+        routes[&(through, "plain")].payee("alice").remind(format!("alarm by {name}"), 1).await?;
+    }
+    for ((_, way), account) in routes.iter().filter(|((name, way), _)| *name == "alice" && *way != "viewer") {
+        account.remind(format!("alarm by {way}"), 1).await?;
+        account.pay("bob plain", format!("timed by {way}"), true).await?;
+    }
+    let own = alice.load::<Account>("account").await?;
+    own.remind("alarm by herself", 1).await?;
+    own.remind("far off", 1000).await?;
+    for way in ["plain", "login"] {
+        routes[&("alice", way)]
+            .write_once(CallKey::new(way), format!("key by {way}"), accounts::details())
+            .await?;
+    }
+    for (host, grant) in ending {
+        host.revoke(grant).await?;
+    }
+
+    // A post that has run stays among the waiting ones for 5 s.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    payee.shutdown().await;
+    for (_, way) in routes.keys().filter(|(name, _)| *name == "bob") {
+        hers.pay(format!("bob {way}"), format!("post to {way}"), false).await?;
+        hers.pay(format!("carol {way}"), format!("timed to {way}"), true).await?;
+    }
+    own.pay("bob plain", "post by herself", false).await?;
+
+    fs::write(
+        folder.join("alice.backup"),
+        alice.begin_backup().await?.collect::<grano::Result<Vec<_>>>()?.concat(),
+    )?;
+    payer.backup(folder.join("backup")).await?;
+    fs::write(folder.join("tickets.json"), serde_json::to_string_pretty(&tickets)?)?;
+    payer.shutdown().await;
     pack(folder, archive)
 }
 
