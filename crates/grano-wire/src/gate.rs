@@ -21,12 +21,18 @@ pub struct GateId(#[serde(with = "postcard::fixint::le")] pub u64);
 impl GateId {
     const FIRST_CONTACT: u64 = 1 << 63;
     const LOGIN: u64 = 1 << 62;
+    const STAND_IN: u64 = 1 << 61;
 
     /// A holder must know the gate's kind before its maker has answered. In the name, no giver can change it.
-    pub fn new(random: u64, is_first_contact: bool, is_login: bool) -> GateId {
-        let kind =
-            if is_first_contact { Self::FIRST_CONTACT } else { 0 } | if is_login { Self::LOGIN } else { 0 };
-        GateId(random & !(Self::FIRST_CONTACT | Self::LOGIN) | kind)
+    pub fn new(random: u64, is_first_contact: bool, is_login: bool, is_stand_in: bool) -> GateId {
+        let bits =
+            [(Self::FIRST_CONTACT, is_first_contact), (Self::LOGIN, is_login), (Self::STAND_IN, is_stand_in)];
+        GateId(bits.into_iter().fold(random, |id, (bit, is_set)| if is_set { id | bit } else { id & !bit }))
+    }
+
+    /// Whether it stands for a gate that its maker has on another node's word alone.
+    pub fn is_stand_in(self) -> bool {
+        self.0 & Self::STAND_IN != 0
     }
 
     /// Whether its maker vouches for an account in its place.

@@ -63,8 +63,7 @@ impl Gates {
 
     /// All of those, with their ancestors.
     pub(crate) fn revocable_part(&self) -> Result<Gates> {
-        self.revocable(&Excused::ClosedWith(Vec::new()))
-            .try_fold(Gates::default(), |part, gate| part.with(gate))
+        Ok(self.part(self.revocable(&Excused::ClosedWith(Vec::new()))))
     }
 
     /// The failure, if one of those gates is to blame.

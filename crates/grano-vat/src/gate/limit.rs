@@ -4,7 +4,8 @@
 //! spreads to whatever comes out of its reference as any share does, and crosses to another node with no round trip.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, UNIX_EPOCH};
 
 use grano_proto::Tab;
 use grano_proto::rules::Rule;
@@ -17,27 +18,72 @@ use crate::vat::Vat;
 use crate::{Error, ErrorKind, Result};
 
 /// About what a limit's gate takes, with its place among the roles.
-const LIMIT_BYTES: usize = 640;
+const LIMIT_BYTES: usize = 704;
 
 /// A gate's limit, and whatever must be dropped with it.
-pub(crate) struct Limiting(Limit, #[expect(dead_code)] Box<dyn Send + Sync>);
+pub(crate) struct Limiting {
+    limit: Limit,
+    _charge: Box<dyn Send + Sync>,
+    listing: OnceLock<Listing>,
+}
 
-/// One gate for each role that is in use, so that equal narrowings of an object are one export.
+/// An expiry as records hold it. It is made once for its gate, and only copied after that.
+///
+/// So all that was behind one expiry is behind one gate again after a restart or a move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LastingExpiry {
+    /// Milliseconds since 1970.
+    pub date: u64,
+    /// Tells it from others of that date.
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Name {
+    Role(Role),
+    Expiry(LastingExpiry),
+}
+
+/// One gate for each role that is in use, so that equal narrowings of an object are one export, and one for each
+/// lasting expiry.
 #[derive(Default)]
-pub(crate) struct RoleGates(Mutex<BTreeMap<Role, Weak<Gate>>>);
+pub(crate) struct LimitGates(Mutex<BTreeMap<Name, Weak<Gate>>>);
+
+/// A gate's place among those, with what gives that up.
+struct Listing(Name, #[expect(dead_code)] Box<dyn Send + Sync>);
+
+impl Listing {
+    fn new(name: Name, vat: &Arc<Vat>) -> Self {
+        let unlist = scopeguard::guard(Arc::downgrade(vat), move |vat: Weak<Vat>| {
+            let Some(vat) = vat.upgrade() else { return };
+            let mut gates = vat.limit_gates.0.lock();
+            // Another may have taken its place already.
+            if gates.get(&name).is_some_and(|gate| gate.strong_count() == 0) {
+                gates.remove(&name);
+            }
+        });
+        Self(name, Box::new(unlist))
+    }
+}
 
 impl Gate {
-    fn of_limit(limit: Limit, keepsake: impl Send + Sync + 'static) -> Arc<Gate> {
+    fn of_limit(limit: Limit, tab: Option<&Tab>, listing: OnceLock<Listing>) -> Arc<Gate> {
         let expires = if let Limit::Until(end) = limit { Some(end) } else { None };
         let mut gate = Gate::open(GateSpec { is_membrane: true, expires, ..GateSpec::default() }, None);
-        gate.purpose = Some(Box::new(Purpose::Limit(Limiting(limit, Box::new(keepsake)))));
+        let _charge = Box::new(tab.map(|it| it.charge(LIMIT_BYTES)));
+        gate.purpose = Some(Box::new(Purpose::Limit(Limiting { limit, _charge, listing })));
         Arc::new(gate)
+    }
+
+    #[inline]
+    fn limiting(&self) -> Option<&Limiting> {
+        if let Purpose::Limit(limiting) = self.purpose.as_deref()? { Some(limiting) } else { None }
     }
 
     /// The role or expiry that it is, if it is one.
     #[inline]
     pub fn limit(&self) -> Option<&Limit> {
-        if let Purpose::Limit(limiting) = self.purpose.as_deref()? { Some(&limiting.0) } else { None }
+        Some(&self.limiting()?.limit)
     }
 
     /// The role that it is, if it is one.
@@ -48,21 +94,35 @@ impl Gate {
 }
 
 impl Vat {
-    fn role_gate(self: &Arc<Self>, role: Role, tab: Option<&Tab>) -> Arc<Gate> {
-        let mut gates = self.role_gates.0.lock();
-        gates.get(&role).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let listing = scopeguard::guard(Arc::downgrade(self), move |vat: Weak<Vat>| {
-                let Some(vat) = vat.upgrade() else { return };
-                let mut gates = vat.role_gates.0.lock();
-                // Another may have taken its place already.
-                if gates.get(&role).is_some_and(|gate| gate.strong_count() == 0) {
-                    gates.remove(&role);
-                }
-            });
-            let gate = Gate::of_limit(Limit::Role(role), (listing, tab.map(|it| it.charge(LIMIT_BYTES))));
-            gates.insert(role, Arc::downgrade(&gate));
-            gate
-        })
+    /// The gate of this name, or else a new one for `limit`.
+    fn limit_gate(self: &Arc<Self>, name: Name, limit: Limit, tab: Option<&Tab>) -> Arc<Gate> {
+        // Before the lock, which the gate's end takes.
+        let known;
+        let mut gates = self.limit_gates.0.lock();
+        known = gates.get(&name).and_then(Weak::upgrade);
+        match &known {
+            // The wall clock may have been put back since it expired.
+            Some(gate) if gate.role().is_some() || !gate.has_expired(self.now()) => gate.clone(),
+            _ => {
+                let gate = Gate::of_limit(limit, tab, Listing::new(name, self).into());
+                gates.insert(name, Arc::downgrade(&gate));
+                gate
+            }
+        }
+    }
+
+    /// `None` unless the gate is an expiry.
+    fn lasting_expiry(self: &Arc<Self>, gate: &Arc<Gate>) -> Option<LastingExpiry> {
+        let Limiting { limit: Limit::Until(end), listing, .. } = gate.limiting()? else { return None };
+        let Listing(name, _) = listing.get_or_init(|| {
+            // In this order, so that a thread which is held up can only make it earlier.
+            let today = self.date().duration_since(UNIX_EPOCH).unwrap_or_default();
+            let date = (today + (*end - self.now())).as_millis().try_into().unwrap_or(u64::MAX);
+            let name = Name::Expiry(LastingExpiry { date, id: self.env.random() });
+            self.limit_gates.0.lock().insert(name, Arc::downgrade(gate));
+            Listing::new(name, self)
+        });
+        if let Name::Expiry(expiry) = name { Some(*expiry) } else { None }
     }
 }
 
@@ -96,6 +156,18 @@ impl Gates {
         self.union(&self.gates_for(limits, Some(vat), None)?)
     }
 
+    /// Its earliest expiry, for a record.
+    pub fn lasting_expiry(&self, vat: &Arc<Vat>) -> Option<LastingExpiry> {
+        self.iter().filter_map(|gate| vat.lasting_expiry(gate)).min()
+    }
+
+    /// This set under such an expiry too, or `None` once its date has come.
+    pub fn expiring(&self, expiry: LastingExpiry, vat: &Arc<Vat>) -> Option<Result<Gates>> {
+        let (now, date) = (vat.now(), UNIX_EPOCH + Duration::from_millis(expiry.date));
+        let limit = Limit::Until(now + date.duration_since(vat.date()).ok()?);
+        Some(self.with(&vat.limit_gate(Name::Expiry(expiry), limit, None)))
+    }
+
     /// Gates for `limits`, less an expiry that would not narrow this set. `tab` pays if another node has asked.
     pub(crate) fn gates_for(
         &self,
@@ -105,8 +177,8 @@ impl Gates {
     ) -> Result<Gates> {
         limits.iter().try_fold(Gates::default(), |added, &limit| match (limit, vat) {
             (Limit::Until(end), _) if self.until().is_some_and(|it| it <= end) => Ok(added),
-            (Limit::Role(role), Some(vat)) => added.with(&vat.role_gate(role, tab)),
-            _ => added.with(&Gate::of_limit(limit, tab.map(|it| it.charge(LIMIT_BYTES)))),
+            (Limit::Role(role), Some(vat)) => added.with(&vat.limit_gate(Name::Role(role), limit, tab)),
+            _ => added.with(&Gate::of_limit(limit, tab, OnceLock::new())),
         })
     }
 

@@ -17,6 +17,11 @@ impl Gate {
         gate.told().map_or(gate.lasting_tag(), |told| told.grant)
     }
 
+    /// Its shares, and its own grant if that is for first contact.
+    pub(super) fn grants(&self) -> impl Iterator<Item = u128> {
+        self.shares().iter().copied().chain(Some(self.lasting_tag()).filter(|&tag| tag != 0))
+    }
+
     fn shares(&self) -> &[u128] {
         match self.told() {
             Some(told) => &told.shares,

@@ -44,9 +44,7 @@ impl Gate {
 impl Gates {
     /// Those of its gates that are logins, with their ancestors.
     pub fn logins(&self) -> Gates {
-        let logins =
-            self.iter().filter(|gate| gate.is_login()).try_fold(Gates::default(), |set, it| set.with(it));
-        logins.expect("a part is no larger than the whole")
+        self.part(self.iter().filter(|gate| gate.is_login()))
     }
 
     /// Why an account may no longer be saved in place of one of its logins.

@@ -4,6 +4,7 @@
 //! a gate is pushed down to every row that has it. So a message looks at one row however many gates there are,
 //! and a revocation visits rows, not references.
 
+mod claims;
 pub(crate) mod expiry;
 mod failure;
 mod few;
@@ -24,7 +25,9 @@ mod tests;
 
 pub use grano_wire::MAX_GATES;
 
+pub use self::claims::{Proof, Proven};
 pub(crate) use self::failure::Excused;
+pub use self::limit::LastingExpiry;
 pub use self::login::Account;
 pub use self::model::{Gate, GateSpec, Gates};
 pub(crate) use self::model::{Held, expired, moment};

@@ -6,12 +6,13 @@ use std::sync::{Arc, OnceLock};
 use grano_wire::{Error, Time};
 
 use super::model::{Gate, GateSpec, Gates, Row, next_serial};
+use crate::gate::Proof;
 use crate::gate::expiry::Expiry;
 use crate::gate::tenure::Tenure;
 use crate::wait::notify_all;
 
 impl Row {
-    pub(super) fn new(rest: &Gates, gate: &Arc<Gate>, is_claimed: bool) -> Row {
+    pub(super) fn new(rest: &Gates, gate: &Arc<Gate>, proof: Proof) -> Row {
         let (GateSpec { tenure, tag, is_membrane, .. }, above) = (&gate.spec, rest.row());
         let known = || above.into_iter().flat_map(Row::tenures);
         let new = tenure.iter().filter(|new| !known().any(|old| Arc::ptr_eq(old, new)));
@@ -26,7 +27,8 @@ impl Row {
             quiet,
             has_membrane: *is_membrane || rest.has_membrane(),
             has_tag: *tag != 0 || above.is_some_and(|row| row.has_tag),
-            is_claimed,
+            proof,
+            has_claim: proof == Proof::Claimed || rest.has_claim(),
             held: above.map_or(0, |row| row.held) + u8::from(gate.is_held()),
             roles: above.map_or(0, |row| row.roles) + u8::from(gate.role().is_some()),
             expires: Expiry::at(Time::NEVER),
@@ -99,7 +101,7 @@ impl Row {
 impl Drop for Row {
     fn drop(&mut self) {
         // Another row may have taken its place already.
-        let (mut rows, place) = (self.gate.rows.lock(), (self.rest.serial(), self.is_claimed));
+        let (mut rows, place) = (self.gate.rows.lock(), (self.rest.serial(), self.proof));
         if rows.get(&place).is_some_and(|row| row.strong_count() == 0) {
             rows.remove(&place);
         }

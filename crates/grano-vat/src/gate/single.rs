@@ -42,7 +42,7 @@ impl Gate {
     }
 
     /// What to add when another node names this gate. Anyone who has learnt its name can, so a reference must not
-    /// come to pass for one that was fetched through it. See [`Gates::tags`].
+    /// come to pass for one that was fetched through it. See [`Gates::proven`].
     pub fn stand_in(self: &Arc<Self>) -> Result<Arc<Gate>> {
         let parents = Gates::NONE.with(self)?;
         if self.is_stand_in || !parents.row().is_some_and(|row| row.has_tag) {
@@ -58,6 +58,10 @@ impl Gate {
             *known = Arc::downgrade(&gate);
             gate
         }))
+    }
+
+    pub(crate) fn is_stand_in(&self) -> bool {
+        self.is_stand_in
     }
 
     /// The gate that this one stands in for, or else itself.

@@ -17,7 +17,7 @@ use grano_wire::{
 use crate::call::{Awaits, Promise};
 use crate::cap::{Cap, Kind, Object, Remote};
 use crate::gate::holding::is_answered;
-use crate::gate::{Gate, Gates};
+use crate::gate::{Gate, Gates, Proof};
 use crate::membrane::Membrane;
 use crate::turn::Caller;
 
@@ -155,16 +155,23 @@ fn name_of(gate: &Arc<Gate>) -> Option<GateName> {
 /// In a note's guard, this stands for the role that its hints name. Only the note's own writer reads it.
 const ROLE: GateName = GateName { maker: PublicKey([0; 32]), id: GateId(0) };
 
-/// A note's guard, as a run of the gates that have names, and its roles.
-fn split_roles(guard: &[u8]) -> Result<(Vec<u8>, Vec<Limit>)> {
-    let (mut named, mut roles) = (Vec::new(), Vec::new());
+/// In a note's guard, this comes before the gates that are only claimed.
+const CLAIMED: GateName = GateName { id: GateId(1), ..ROLE };
+
+/// A note's guard, as a run of the gates that have names, the proof of each, and its roles.
+fn split_guard(guard: &[u8]) -> Result<(Vec<u8>, Vec<Proof>, Vec<Limit>)> {
+    let (mut named, mut proofs, mut roles, mut next) = (Vec::new(), Vec::new(), Vec::new(), Proof::Proven);
     for gate in each::<NamedGate<'_>>(guard) {
         match gate? {
             NamedGate { name: ROLE, hints } => roles.push(Limit::Role(Role::named(hints)?)),
-            gate => put(&gate, &mut named),
+            NamedGate { name: CLAIMED, .. } => next = Proof::Claimed,
+            gate => {
+                put(&gate, &mut named);
+                proofs.push(next);
+            }
         }
     }
-    Ok((named, roles))
+    Ok((named, proofs, roles))
 }
 
 /// The innermost gates, except roles, which go by value.
@@ -199,7 +206,15 @@ impl Membrane {
         let vat = &self.peer.vat;
         let run = |gates: Vec<_>| if gates.is_empty() { Vec::new() } else { vat.lock().note_guards(&gates) };
         let roles = guard.roles().map(|role| NamedGate { name: ROLE, hints: role.as_str() });
-        let mut guard = run(nameable(guard).map(|gate| (vat.name(gate), gate.clone())).collect());
+        let outline = guard.outline();
+        let [mut guard, claimed] = [Proof::Proven, Proof::Claimed].map(|wanted| {
+            let gates = outline.iter().filter(|(gate, proof)| *proof == wanted && gate.role().is_none());
+            run(gates.map(|&(gate, _)| (vat.name(gate), gate.clone())).collect())
+        });
+        if !claimed.is_empty() {
+            put(&NamedGate { name: CLAIMED, hints: "" }, &mut guard);
+            guard.extend(claimed);
+        }
         roles.for_each(|role| put(&role, &mut guard));
         nameable(&self.gates).for_each(|gate| _ = vat.name(gate));
         let inherited = run(import.inherited().map(|it| vat.name_all(&it.guard.gates)).unwrap_or_default());
@@ -219,9 +234,11 @@ impl Membrane {
             run => remote.session.vat.lock().noted_guards(remote.import(), run),
         };
         // The note says what it had inherited, since whoever brings it back may have left that out.
-        let (named, roles) = split_roles(&note.guard)?;
+        let (named, proofs, roles) = split_guard(&note.guard)?;
         let (guard, inherited) = (hold(&named)?, hold(&note.inherited)?);
-        let gates = guard.iter().try_fold(Gates::default(), |gates, (_, gate)| gates.with(gate))?;
+        let mut guard = guard.iter().zip(proofs);
+        let gates =
+            guard.try_fold(Gates::default(), |gates, ((_, gate), proof)| gates.with_as(gate, proof))?;
         let gates = gates.limited(&roles, &self.peer.vat)?;
         if is_answered(&gates) {
             return Ok((self.peer.take_import(import, Some(Change::Back), inherited), gates));

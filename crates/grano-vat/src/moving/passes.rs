@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use grano_proto::Follower;
-use grano_wire::{Limit, ObjectId, PublicKey, Result};
+use grano_wire::{ObjectId, PublicKey, Result};
 
 use super::Parked;
 use crate::cap::object::{FACET, FORWARDS};
@@ -58,26 +58,6 @@ impl Gates {
     fn name_gate_of(&self, is_meant: &impl Fn(&Arc<Tenure>) -> bool) -> bool {
         self.tenures().any(is_meant)
             && self.innermost().into_iter().any(|gate| gate.spec().tenure.as_ref().is_some_and(is_meant))
-    }
-
-    /// The set without the roles and expiries that are no grant's ancestors, and those.
-    pub fn without_limits(&self) -> Result<(Gates, Vec<Limit>)> {
-        let (limits, mut others): (Vec<_>, Vec<_>) =
-            self.innermost().into_iter().partition(|it| it.limit().is_some());
-        if limits.is_empty() {
-            return Ok((self.clone(), Vec::new()));
-        }
-        others.reverse();
-        let is_claimed =
-            |gate: &Arc<Gate>| gate.spec().tag != 0 && !self.tags().any(|it| Arc::ptr_eq(it, gate));
-        let add = |set: Gates, gate| {
-            let added = Gates::NONE.with(gate)?;
-            set.union(&if is_claimed(gate) { added.claimed() } else { added })
-        };
-        Ok((
-            others.into_iter().try_fold(Gates::default(), add)?,
-            limits.iter().flat_map(|it| it.limit()).copied().collect(),
-        ))
     }
 }
 

@@ -6,17 +6,19 @@
 //! | `D+A+D` | through other grants too, as of a folder. The list has all of them, with their ancestors, in order. |
 //! | Zeros in the place of the first D | through none of its own |
 //!
-//! A caller chooses only what follows her owner, and can take no grant out of it.
+//! A caller chooses only what follows her owner, and can take no grant out of it. Another node can add the grants that it
+//! has learnt of, so an owner that rests on such a claim alone comes after [`CLAIMED`].
 
 use std::collections::BTreeSet;
 
-use grano_vat::turn;
+use grano_vat::{Gates, turn};
 
 use super::CallKey;
 use crate::GrantId;
 
 const DIGITS: usize = 32;
 const NO_GRANT: u128 = 0;
+const CLAIMED: &str = "ffffffffffffffffffffffffffffffff/";
 /// A longer list is replaced by its hash.
 const LONGEST_LIST: usize = 16;
 /// No more of a key's owners are looked at.
@@ -74,7 +76,20 @@ impl CallKey {
 
     /// The host's own grant that it has come through.
     pub(crate) fn grant(&self) -> Option<GrantId> {
-        GrantId::of_gate_tag(Owner::take(&mut self.as_str())?.grant)
+        GrantId::of_gate_tag(Owner::take(&mut self.as_str())?.grant).filter(|_| !self.0.starts_with(CLAIMED))
+    }
+
+    fn unclaimed(&self) -> Self {
+        Self::new(self.0.strip_prefix(CLAIMED).unwrap_or(&self.0))
+    }
+
+    /// What it is filed under if it came the same way while a folder was on another node. Such a receipt may as well be
+    /// a stranger's.
+    pub(crate) fn other_receipt_name(&self) -> Option<String> {
+        Owner::take(&mut self.as_str())?;
+        let other =
+            if self.0.starts_with(CLAIMED) { self.unclaimed() } else { Self(format!("{CLAIMED}{self}")) };
+        Some(other.receipt_name())
     }
 
     /// What its receipt is filed under. Which of a guest's grants the host sees last depends on where the folders are.
@@ -88,6 +103,9 @@ impl CallKey {
     pub(crate) fn spellings(text: &[u8]) -> Option<[String; 2]> {
         let is_owned = matches!(text.get(DIGITS), Some(b'+' | b'/'));
         let key = Self::new(str::from_utf8(is_owned.then_some(text)?).ok()?);
+        if let Some(rest) = key.0.strip_prefix(CLAIMED).filter(|rest| !rest.starts_with(CLAIMED)) {
+            return Self::spellings(rest.as_bytes()).or_else(|| Some([rest.into(), rest.into()]));
+        }
         let (owners, rest) = key.parts();
         owners.iter().find(|it| !it.list.is_empty() || it.grant == NO_GRANT)?;
         let mut grants = Vec::from_iter(owners.iter().map(|it| it.grant).filter(|&it| it != NO_GRANT));
@@ -102,17 +120,18 @@ impl CallKey {
     pub(crate) fn former_receipt_names(&self) -> BTreeSet<String> {
         // Its own text may look like an owner.
         let as_written = self.0.strip_prefix(&Owner::of(NO_GRANT).front()).unwrap_or(&self.0);
-        [self.former_name(crate::grant().or(self.grant())), as_written.into()].into()
+        [self.unclaimed().former_name(crate::grant().or(self.grant())), as_written.into()].into()
     }
 
     /// The same, had a guest's folders been on other nodes then. Such a receipt may as well be another holder's.
     pub(crate) fn doubtful_receipt_names(&self) -> BTreeSet<String> {
-        if Owner::take(&mut self.as_str()).is_none_or(|it| it.list.is_empty()) {
+        let key = self.unclaimed();
+        if key == *self && Owner::take(&mut self.as_str()).is_none_or(|it| it.list.is_empty()) {
             return BTreeSet::new();
         }
         let (gates, host) = (turn::gates(), turn::peer().map(|it| it.key()));
         let own = gates.iter().map(|gate| gate.spec()).filter(|it| it.tag != NO_GRANT && it.host == host);
-        own.map(|it| self.former_name(GrantId::of_gate_tag(it.tag))).collect()
+        own.map(|it| key.former_name(GrantId::of_gate_tag(it.tag))).collect()
     }
 
     fn former_name(&self, latest: Option<GrantId>) -> String {
@@ -124,10 +143,17 @@ impl CallKey {
     }
 
     /// For an argument of the running method. An empty key stays empty, to be refused.
-    ///
-    /// The order of its gates, and so [`grant`](crate::grant), depends on which tenants share a node. Their set does not.
     pub(super) fn with_owner(self) -> Self {
-        let (gates, host, (owners, _)) = (turn::gates(), turn::peer().map(|it| it.key()), self.parts());
+        let gates = turn::gates();
+        if self.0.is_empty() || gates.proven().answer_for_all() {
+            return self.owned_by(&gates);
+        }
+        Self(format!("{CLAIMED}{}", self.unclaimed().owned_by(&gates)))
+    }
+
+    /// The order of the gates, and so [`grant`](crate::grant), depends on which tenants share a node. Their set does not.
+    fn owned_by(self, gates: &Gates) -> Self {
+        let (host, (owners, _)) = (turn::peer().map(|it| it.key()), self.parts());
         let own = || gates.iter().map(|gate| gate.spec()).filter(|it| it.tag != NO_GRANT && it.host == host);
         let first_contacts =
             gates.innermost().into_iter().map(|gate| gate.spec()).filter(|it| !it.is_membrane);

@@ -12,10 +12,10 @@ use grano_vat::{
 };
 use parking_lot::Mutex;
 
+use super::Stored;
 use super::logins::ListedShare;
 use super::open::unknown;
 use super::remote::{Probe, has_ended};
-use super::{SavedAccess, Stored};
 use crate::durable::grants::record::{GrantRecord, Hidden};
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::node_bootstrap::arguments;
@@ -143,19 +143,18 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
         return Err(live.failure().unwrap_or_else(unnamed));
     }
     let (mut access, logins) = (tenant.save_access(&term, live.gates()).await?, live.gates().logins());
-    let (place, mut batch) = (tenant.place(&term, &access.parents, &object).await?, Batch::new());
+    let (place, mut batch) = (tenant.place(&term, &access, &object).await?, Batch::new());
     let share = match logins.is_empty() {
         true => None,
-        false => Some(tenant.list_share(&term, &mut access, &object, &mut batch).await?),
+        false => Some(tenant.list_share(&term, live.gates(), &mut access, &object, &mut batch).await?),
     };
-    let SavedAccess { parents, through, limits } = access;
 
     let secret = Secret::random();
     let (id, proof) = secret.digest();
     let record = GrantRecord {
         root: Some(place.root),
-        hidden: Some(Hidden { through, holder }),
-        ..GrantRecord::new(proof, object, term.stamp(), tenant.key, parents).limited(limits)
+        hidden: Some(Hidden { through: access.through, holder }),
+        ..GrantRecord::new(proof, object, term.stamp(), tenant.key, access)
     };
     record.put(tenant.grant_key(id), &mut batch);
     record.index(tenant.grant_key(id), &mut batch);

@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use grano_ledger::Batch;
-use grano_vat::{Error, ErrorKind, Gate, Gates, Result};
+use grano_vat::{Error, ErrorKind, Gate, Gates, Proof, Result};
 
-use super::parents::add_once;
 use super::quota::Place;
 use super::record::GrantRecord;
-use super::{Access, Grant, Parents, SavedAccess};
+use super::{Access, Grant, SavedAccess};
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::ObjectName;
@@ -56,17 +55,18 @@ impl Peer {
         let (id, proof) = secret.digest();
         let end =
             services.core.date().duration_since(UNIX_EPOCH).unwrap_or_default().saturating_add(lifetime);
-        let parents = Parents { local: vec![parent], remote: Vec::new() };
+        let (limits, expiry) = (account.limits.unwrap_or_default(), account.expiry_id);
+        let access = SavedAccess { limits, expiry, ..SavedAccess::of_grant(parent) };
         // It is in no quota, or somebody who had filled hers with re-shares could keep her from revoking them.
         let record = GrantRecord {
-            expires: Some(end.as_millis().try_into().unwrap_or(u64::MAX)),
             instance: account.instance,
             label: account.label,
             is_login: true,
-            ..GrantRecord::new(proof, account.object, term.stamp(), tenant.key, parents)
-        };
+            ..GrantRecord::new(proof, account.object, term.stamp(), tenant.key, access)
+        }
+        .ending_by(Some(end.as_millis().try_into().unwrap_or(u64::MAX)));
         let mut batch = Batch::new();
-        tenant.add_grant(&term, id, &record.limited(account.limits.unwrap_or_default()), &mut batch)?;
+        tenant.add_grant(&term, id, &record, &mut batch)?;
         let (writer, space) = (term.clone(), tenant.space);
         services.finish(async move { writer.write_in_turn(space, batch).await }).await?;
         Ok(Grant { id, ticket: Ticket::at(services.address(&term)?, tenant.key, secret) })
@@ -76,7 +76,8 @@ impl Peer {
 impl Access {
     /// The label of the account whose [login](Peer::log_in) the call came through.
     ///
-    /// It is `None` unless that is exactly one login, and the serving peer's own. Whoever she has handed a live
+    /// It is `None` unless that is exactly one login, and the serving peer's own. So it is too if the reference has come
+    /// through a folder on another node since, as any node that she has called could send the same. Whoever she has handed a live
     /// reference to calls through her login too, so use this to say who did something, and never to allow it.
     pub fn user(&self) -> Option<String> {
         self.own_login().map(|(_, user)| user)
@@ -94,14 +95,14 @@ impl Access {
         if gates.iter().filter(is_login).count() != 1 {
             return None;
         }
-        let mut own = gates.tags().filter(|gate| gate.spec().host == Some(self.peer.key()));
+        let mut own = gates.proven().tags().filter(|gate| gate.spec().host == Some(self.peer.key()));
         let (id, account) = own.find_map(|gate| GrantId::of_gate_tag(gate.spec().tag).zip(gate.account()))?;
         Some((id, account.label.clone()))
     }
 }
 
-impl Parents {
-    /// These parents of `gates`, and its logins too. It fails for a login of another ledger, whose voucher is only its
+impl SavedAccess {
+    /// This access of `gates`, which ends with its logins too. It fails for a login of another ledger, whose voucher is only its
     /// account's.
     pub fn with_logins(mut self, term: &LeaderTerm, gates: &Gates) -> Result<Self> {
         let elsewhere = || {
@@ -110,7 +111,9 @@ impl Parents {
             Error::new(ErrorKind::Invalid, why)
         };
         for login in gates.iter().filter(|gate| gate.is_login()) {
-            add_once(&mut self.local, term.gates.grant_of(login.original()).ok_or_else(elsewhere)?);
+            let is_proven = gates.proven().iter().any(|it| Arc::ptr_eq(it, login));
+            let key = term.gates.grant_of(login.original()).ok_or_else(elsewhere)?;
+            self.add_local(key, if is_proven { Proof::Proven } else { Proof::Claimed });
         }
         Ok(self)
     }
@@ -137,36 +140,41 @@ impl Tenant {
 
     /// For an alarm, or a live reference that follows a move. It must still end with its logins, so this names them too.
     pub fn access_with_logins(&self, term: &LeaderTerm, gates: &Gates) -> Result<SavedAccess> {
-        let mut access = self.access_as_vouched(term, gates)?;
-        access.parents = access.parents.with_logins(term, gates)?;
-        let is_through = |gate: &&Arc<Gate>| Some(gate.lasting_tag()) == access.through;
-        access.through = gates.tags().find(is_through).map(|gate| gate.spec().tag);
-        Ok(access)
+        self.access_as_vouched(term, gates)?.with_logins(term, gates)
     }
 
-    /// Adds a grant under `access` that no ticket opens, and changes `access` to lead through that.
+    /// Adds a grant that no ticket opens under the membranes of `gates`, and changes their `access` to lead through that.
     ///
     /// A hidden grant cannot be revoked, so without this only the account's end would take the reference back. It stays
     /// when the reference is dropped, as a ticket's grant would, since its re-shares may be in any ledger.
     pub(super) async fn list_share(
         &self,
         term: &LeaderTerm,
+        gates: &Gates,
         access: &mut SavedAccess,
         object: &ObjectName,
         batch: &mut Batch,
     ) -> Result<ListedShare> {
-        self.leave_stubs(term, &access.parents).await?;
-        let place = self.place(term, &access.parents, object).await?;
+        let mut under = access.clone();
+        // A first-contact grant ends only the reference itself, so it must be no ancestor of a membrane.
+        *access = SavedAccess::default();
+        let first_contacts = gates.part(gates.innermost().into_iter().filter(|gate| gate.is_first_contact()));
+        if !first_contacts.is_empty() {
+            *access = self.save_access(term, &first_contacts).await?;
+            under = self.save_access(term, gates.membranes()).await?;
+        }
+        self.leave_stubs(term, &under.parents).await?;
+        let place = self.place(term, &under, object).await?;
         let (id, proof) = Secret::random().digest();
-        let parents = Parents { local: vec![self.grant_key(id)], remote: Vec::new() };
-        let parents = std::mem::replace(&mut access.parents, parents);
-        access.through = Some(id.gate_tag());
+        access.add_local(self.grant_key(id), Proof::Proven);
+        (access.through, access.limits, access.expiry) =
+            (Some(id.gate_tag()), under.limits.clone(), under.expiry);
         let record = GrantRecord {
             label: SAVED_THROUGH_A_LOGIN.into(),
             root: Some(place.root),
-            ..GrantRecord::new(proof, object.clone(), term.stamp(), self.key, parents)
+            ..GrantRecord::new(proof, object.clone(), term.stamp(), self.key, under)
         };
-        self.add_grant(term, id, &record.limited(access.limits.clone()), batch)?;
+        self.add_grant(term, id, &record, batch)?;
         Ok(ListedShare { id, place })
     }
 

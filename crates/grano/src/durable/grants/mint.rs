@@ -11,7 +11,7 @@ use futures_util::future::BoxFuture;
 use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Gates, Limit, Result, Role, turn};
 
-use super::{Access, SavedLimits};
+use super::Access;
 use crate::durable::PATIENCE;
 use crate::durable::grants::record::GrantRecord;
 use crate::durable::leadership::group::Tenant;
@@ -211,12 +211,11 @@ impl Request {
             check_hosted(&tenant, live)?;
             gates = gates.union(live.gates())?;
         }
-        let limits = SavedLimits::of(&gates.limited(&self.roles, &services.core)?, &services.core);
-        let parents = tenant.grants_among(&term, &gates).await?;
-        tenant.leave_stubs(&term, &parents).await?;
-        let place = match parents.is_empty() {
+        let access = tenant.save_access(&term, &gates.limited(&self.roles, &services.core)?).await?;
+        tenant.leave_stubs(&term, &access.parents).await?;
+        let place = match access.parents.is_empty() {
             true => None,
-            false => Some(tenant.place(&term, &parents, &object).await?),
+            false => Some(tenant.place(&term, &access, &object).await?),
         };
         let instance = match &live {
             Some(live) => bind(&tenant, &term, &object, live, gates.union(&came_through)?).await?,
@@ -229,14 +228,13 @@ impl Request {
         let secret = Secret::random();
         let (id, proof) = secret.digest();
         let record = GrantRecord {
-            expires: self.expires,
             instance,
             first_contact: self.first_contact,
             label: self.label,
             root: place.as_ref().map(|place| place.root),
-            ..GrantRecord::new(proof, object, term.stamp(), tenant.key, parents)
+            ..GrantRecord::new(proof, object, term.stamp(), tenant.key, access)
         }
-        .limited(limits);
+        .ending_by(self.expires);
         let mut batch = Batch::new();
         record.put(tenant.grant_key(id), &mut batch);
         record.index(tenant.grant_key(id), &mut batch);

@@ -24,6 +24,7 @@ mod remote;
 mod reopen;
 mod reshares;
 mod revoke;
+mod saved_access;
 pub(super) mod sharers;
 mod stubs;
 mod survey;
@@ -40,10 +41,11 @@ pub(super) use self::limits::{SavedLimits, unless_record_ends};
 pub use self::listing::GrantInfo;
 pub(super) use self::listing::Stored;
 pub use self::mint::{Decided, Grant, Mint, Undecided};
-pub(super) use self::parents::{Parents, SavedAccess};
+pub(super) use self::parents::Parents;
 pub(super) use self::quota::Root;
 pub(super) use self::remote::{RemoteParent, Signet, TenantsNotary, answer_holder, has_ended};
 pub(super) use self::reshares::{all_reshares, reshares};
+pub(super) use self::saved_access::{OldAccess, SavedAccess};
 pub(super) use self::suspension::suspended;
 pub use self::tree::{GrantTree, GrantTreeEntry};
 pub(super) use self::upgrade::bring_up_to_date;
@@ -56,6 +58,8 @@ pub(super) struct Shares {
     held: remote::HeldParents,
     /// Each hidden grant that has been offered and not yet written holds its lock.
     offers: Slots<GrantId, ()>,
+    /// The tenant's signature of this node's key, for its vouchers.
+    vouch: std::sync::OnceLock<grano_vat::Signature>,
 }
 
 impl Shares {

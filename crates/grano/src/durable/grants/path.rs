@@ -4,11 +4,11 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use grano_vat::{Error, PublicKey, Result};
+use grano_vat::{Error, Gate, Gates, PublicKey, Result};
 
 use super::inquiry::{AT_ONCE, Finding, MAX_ENTRIES, Question, Route, Share, ended_meanwhile};
 use super::open::unknown;
-use super::{Access, Parents, RemoteParent, has_ended, listing};
+use super::{Access, Parents, RemoteParent, SavedAccess, has_ended, listing};
 use crate::durable::grants::record::GrantKey;
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::LeaderTerm;
@@ -20,11 +20,18 @@ impl Access {
     /// If Alice has fetched Dave's document from Carol's folder, that is Dave's grant to Carol and then Carol's to
     /// Alice, where [`grant`](crate::grant) gives only the first. Other ledgers are asked each time, and this fails
     /// if one does not answer. It fails too behind a [revocable](crate::Ref::revocable) reference, which is no grant.
+    ///
+    /// A grant of this node is left out if only another node says that the call came through it.
     pub async fn path(&self) -> Result<Vec<Share>> {
         let tenant = Tenant::of(&self.peer)?;
-        let term = tenant.serving().await?;
-        let innermost = tenant.grants_among(&term, &self.all_gates()?).await?;
-        tenant.path_to(&term, innermost).await.map_err(ended_meanwhile)
+        let (term, gates) = (tenant.serving().await?, self.all_gates()?);
+        let access = tenant.save_access(&term, &gates).await?;
+        let mut path = tenant.path_to(&term, access.parents).await.map_err(ended_meanwhile)?;
+        let tagged = |gate: &Arc<Gate>| Some((gate.spec().host?, gate.lasting_tag()));
+        let proven: HashSet<_> = gates.proven().iter().filter_map(tagged).collect();
+        let claimed: HashSet<_> = gates.iter().filter_map(tagged).filter(|it| !proven.contains(it)).collect();
+        path.retain(|share| !claimed.contains(&(share.host, share.id.gate_tag())));
+        Ok(path)
     }
 }
 
@@ -35,6 +42,8 @@ impl Peer {
     /// So a guest in a folder cannot revoke what the folder's owner or another guest has shared. Nothing counts as
     /// minted under the access of a call that came through no grant, or through a reference that was
     /// [narrowed](crate::Ref::narrow) to a role which none of its grants has: those grants are its giver's.
+    /// A [first-contact](crate::Mint::first_contact) grant does not count as one, and nor does a grant that only a third node
+    /// says the call came through.
     pub async fn revoke_under(&self, access: &Access, id: GrantId) -> Result<bool> {
         let tenant = Tenant::of(self)?;
         let term = tenant.serving().await?;
@@ -43,13 +52,12 @@ impl Peer {
             return self.revoke(id).await;
         };
         let gates = access.all_gates()?;
-        let hers = tenant.grants_among(&term, &gates).await?;
-        if gates.innermost().iter().any(|gate| gate.role().is_some()) {
-            let path = tenant.path_to(&term, hers.clone()).await.map_err(ended_meanwhile)?;
-            if !gates.roles().all(|role| path.iter().any(|share| share.roles.contains(role))) {
-                return Ok(false);
-            }
+        let hers = tenant.save_access(&term, &gates).await?;
+        if !tenant.may_revoke(&term, &gates, &hers).await? {
+            return Ok(false);
         }
+        // Those that are only claimed still narrow what is hers.
+        let hers = hers.parents;
         let parents = grant.access(tenant.key).parents;
         let mut ancestors: HashSet<_> = parents.keys().collect();
         if !hers.keys().all(|it| ancestors.contains(&it)) {
@@ -58,7 +66,7 @@ impl Peer {
                 path => ancestors.extend(path?.iter().map(Share::key)),
             }
         }
-        let is_hers = !hers.is_empty() && hers.keys().all(|it| ancestors.contains(&it));
+        let is_hers = hers.keys().all(|it| ancestors.contains(&it));
         Ok(is_hers && self.revoke(id).await?)
     }
 }
@@ -82,6 +90,31 @@ fn lead_to(parent: &RemoteParent) -> Finding {
 }
 
 impl Tenant {
+    /// Whether the proven grants among `gates` are a caller's own: some are shares, and they have all her roles.
+    async fn may_revoke(
+        self: &Arc<Self>,
+        term: &Arc<LeaderTerm>,
+        gates: &Gates,
+        access: &SavedAccess,
+    ) -> Result<bool> {
+        let (proven, mut parents) = (gates.proven(), access.proven_parents());
+        let first_contacts =
+            Vec::from_iter(proven.tags().filter(|it| it.is_first_contact()).map(|it| it.spec().tag));
+        parents.local.retain(|it| !first_contacts.contains(&it.id.gate_tag()));
+        parents.remote.retain(|it| !first_contacts.contains(&it.id().gate_tag()));
+        if parents.is_empty() || !gates.has_role() {
+            return Ok(!parents.is_empty());
+        }
+        let is_local_share = |gate: &&Arc<Gate>| gate.spec().is_membrane;
+        let known =
+            Vec::from_iter(proven.tags().filter(is_local_share).flat_map(|it| it.spec().parents.roles()));
+        if gates.roles().all(|role| known.contains(&role)) {
+            return Ok(true);
+        }
+        let path = self.path_to(term, parents).await.map_err(ended_meanwhile)?;
+        Ok(gates.roles().all(|role| path.iter().any(|share| share.roles.contains(role))))
+    }
+
     /// These grants and their ancestors in this ledger, and leads to their parents in others.
     pub(super) async fn ancestors(
         self: &Arc<Self>,

@@ -4,7 +4,7 @@
 
 use grano_vat::{Error, ErrorKind, Result};
 
-use super::parents::Parents;
+use super::SavedAccess;
 use crate::durable::counts::Room;
 use crate::durable::grants::record::GrantRecord;
 use crate::durable::leadership::group::Tenant;
@@ -20,15 +20,15 @@ pub(super) struct Place {
 }
 
 impl Tenant {
-    /// A place for a new grant of `object` under these parents.
+    /// A place for a new grant of `object` under this access.
     pub(super) async fn place(
         &self,
         term: &LeaderTerm,
-        parents: &Parents,
+        access: &SavedAccess,
         object: &ObjectName,
     ) -> Result<Place> {
         let (root, limit) =
-            (self.root(term, parents, object)?, self.services().core.config().quotas.descendants);
+            (self.root(term, access, object)?, self.services().core.config().quotas.descendants);
         let Some(_room) = self.room_under(term, self.space.descendants_of(&root), limit).await? else {
             term.cluttered.notify_one();
             let why = format!(
@@ -40,8 +40,9 @@ impl Tenant {
     }
 
     /// The tenant's own grants come first, since a holder can add any number of other roots to her reference.
-    /// With none in this ledger, the object stands for the root.
-    fn root(&self, term: &LeaderTerm, parents: &Parents, object: &ObjectName) -> Result<Root> {
+    /// With no proven one in this ledger, the object stands for the root.
+    fn root(&self, term: &LeaderTerm, access: &SavedAccess, object: &ObjectName) -> Result<Root> {
+        let parents = access.proven_parents();
         let own = parents.local.iter().find(|parent| parent.host == self.key);
         let Some(parent) = own.or(parents.local.first()) else {
             return Ok(object.digest());

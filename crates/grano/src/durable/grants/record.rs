@@ -77,6 +77,12 @@ pub(in crate::durable) struct GrantRecord {
     /// Its one parent is its account, whose label it has. See [`logins`](super::logins).
     #[serde(deserialize_with = "absent_in_old_records")]
     pub is_login: bool,
+    /// The parents that were only claimed. Records up to format 7 do not say.
+    #[serde(deserialize_with = "super::limits::unless_record_ends")]
+    pub claimed: Option<Vec<GrantKey>>,
+    /// See [`SavedAccess::expiry`].
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub expiry_id: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,13 +101,21 @@ pub(in crate::durable) fn absent_in_old_records<'de, T: Deserialize<'de> + Defau
 }
 
 impl GrantRecord {
-    /// A grant of `host` with no options.
-    pub fn new(proof: [u8; 16], object: ObjectName, stamp: Stamp, host: PublicKey, parents: Parents) -> Self {
+    /// A grant of `host` under `access`, with no options.
+    pub fn new(
+        proof: [u8; 16],
+        object: ObjectName,
+        stamp: Stamp,
+        host: PublicKey,
+        access: SavedAccess,
+    ) -> Self {
+        let SavedAccess { parents, limits, expiry, proven, through: _ } = access;
+        let claimed = parents.keys().filter(|it| !proven.contains(it)).collect();
         let (own, foreign): (Vec<_>, Vec<_>) = parents.local.into_iter().partition(|it| it.host == host);
         Self {
             proof,
             object,
-            expires: None,
+            expires: limits.until,
             own_parents: own.iter().map(|parent| parent.id.0).collect(),
             stamp,
             instance: None,
@@ -112,15 +126,16 @@ impl GrantRecord {
             remote_parents: parents.remote,
             root: None,
             hidden: None,
-            limits: None,
+            limits: Some(limits).filter(|it| !it.is_empty()),
             is_login: false,
+            claimed: Some(claimed),
+            expiry_id: expiry,
         }
     }
 
-    /// The same grant under these limits.
-    pub fn limited(self, limits: SavedLimits) -> Self {
-        let expires = self.expires.into_iter().chain(limits.until).min();
-        Self { expires, limits: Some(limits).filter(|it| !it.is_empty()), ..self }
+    /// The same grant, which ends by this date too.
+    pub fn ending_by(self, date: Option<u64>) -> Self {
+        Self { expires: self.expires.into_iter().chain(date).min(), ..self }
     }
 
     /// Its own and its ancestors'.
@@ -128,11 +143,18 @@ impl GrantRecord {
         self.limits.as_ref().map(|it| it.roles.clone()).unwrap_or_default()
     }
 
-    /// What a hidden grant of `host` opens through.
+    /// What this grant of `host` was made under. A hidden one opens through just that.
     pub fn access(&self, host: PublicKey) -> SavedAccess {
         let parents = Parents { local: self.parents(host).collect(), remote: self.remote_parents.clone() };
         let through = self.hidden.as_ref().and_then(|hidden| hidden.through);
-        SavedAccess { parents, through, limits: self.limits.clone().unwrap_or_default() }
+        let proven = match &self.claimed {
+            Some(claimed) => parents.keys().filter(|it| !claimed.contains(it)).collect(),
+            None if self.hidden.is_some() => Vec::new(),
+            // Its own gate is the one that entitles.
+            None => parents.keys().collect(),
+        };
+        let limits = self.limits.clone().unwrap_or_default();
+        SavedAccess { parents, through, limits, expiry: self.expiry_id, proven }
     }
 
     pub fn expiry(&self) -> Option<SystemTime> {

@@ -10,10 +10,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use grano_vat::wire::{GateId, GateName, MAX_VOUCHER};
+use grano_vat::wire::{GateId, GateName, MAX_VOUCHER, VOUCH_DOMAIN};
 use grano_vat::{
-    Call, Cap, Contact, Error, ErrorKind, Gate, Gates, Method, Notary, Payload, PublicKey, Result, SecretKey,
-    Servant, Vat,
+    Call, Cap, Contact, Error, ErrorKind, Gate, Gates, Method, Notary, Payload, Proof, PublicKey, Result,
+    SecretKey, Servant, Signature, Vat,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,22 @@ impl RemoteParent {
     }
 }
 
+/// What a gate's maker says of it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Voucher {
+    pub parent: RemoteParent,
+    /// The parent's tenant's signature of the maker's key.
+    #[serde(with = "serde_bytes")]
+    vouch: Signature,
+}
+
+impl Voucher {
+    /// Whether that node may speak for the parent's tenant.
+    pub fn is_from(&self, node: PublicKey) -> bool {
+        self.parent.host.verify(VOUCH_DOMAIN, &node.0, &self.vouch)
+    }
+}
+
 /// What a tenant's seals are made with. Its key cannot be had from it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::durable) struct Signet([u8; 32]);
@@ -86,13 +102,13 @@ impl Signet {
 }
 
 /// The grant that a gate of this node stands for.
-pub(super) async fn vouch(core: &Vat, gate: &Arc<Gate>) -> Result<RemoteParent> {
+pub(super) async fn vouch(core: &Vat, gate: &Arc<Gate>) -> Result<Voucher> {
     parents::check(gate)?;
     let host = gate.spec().host.and_then(|host| core.peer(&host)).map(Peer::from_raw).ok_or_else(moved)?;
     let tenant = Tenant::of(&host)?;
     let term = tenant.serving().await?;
     Gates::default().with(gate)?.login_failure(core.now()).map_or(Ok(()), Err)?;
-    tenant.voucher(&term, term.gates.grant_of(gate).ok_or_else(moved)?.in_place_of(gate).id)
+    tenant.signed_voucher(&term, term.gates.grant_of(gate).ok_or_else(moved)?.in_place_of(gate).id)
 }
 
 /// Answers a node that holds one of this node's gates. Only those who were given its name can know it.
@@ -108,7 +124,7 @@ impl Notary for TenantsNotary {
     fn voucher(&self, tag: u128) -> Result<Vec<u8>> {
         let (term, id) = self.1.upgrade().zip(GrantId::of_gate_tag(tag)).ok_or_else(moved)?;
         let host = term.core.peer(&self.0).map(Peer::from_raw).ok_or_else(moved)?;
-        let voucher = records::to_bytes(&Tenant::of(&host)?.voucher(&term, id)?);
+        let voucher = records::to_bytes(&Tenant::of(&host)?.signed_voucher(&term, id)?);
         // The gate can still be held.
         Ok(if voucher.len() > MAX_VOUCHER { Vec::new() } else { voucher })
     }
@@ -122,17 +138,22 @@ impl fmt::Debug for TenantsNotary {
 
 /// The gates of remote parents that are still held for other opens. It keeps none alive.
 #[derive(Default)]
-pub(super) struct HeldParents(Mutex<HashMap<RemoteParent, Vec<Weak<Gate>>>>);
+pub(super) struct HeldParents(Mutex<HashMap<RemoteParent, WeakOutline>>);
+
+type WeakOutline = Vec<(Weak<Gate>, Proof)>;
 
 impl HeldParents {
     fn get(&self, parent: &RemoteParent) -> Option<Gates> {
         let gates = self.0.lock().get(parent)?.clone();
-        gates.iter().rev().try_fold(Gates::default(), |set, gate| set.with(&gate.upgrade()?).ok())
+        gates
+            .iter()
+            .rev()
+            .try_fold(Gates::default(), |set, (gate, proof)| set.with_as(&gate.upgrade()?, *proof).ok())
     }
 
     pub fn sweep(&self) {
         let mut parents = self.0.lock();
-        parents.retain(|_, gates| gates.iter().all(|gate| gate.strong_count() > 0));
+        parents.retain(|_, gates| gates.iter().all(|(gate, _)| gate.strong_count() > 0));
         shrink(&mut parents);
     }
 }
@@ -153,7 +174,7 @@ impl Tenant {
     }
 
     /// The grant that a held gate stands for.
-    pub(super) async fn ask_maker(&self, GateName { maker, id }: GateName) -> Result<RemoteParent> {
+    pub(super) async fn ask_maker(&self, GateName { maker, id }: GateName) -> Result<Voucher> {
         // The gate is held over a link, so there is no need to dial.
         let root = self.peer()?.raw().root_of(&Contact { key: maker, hints: Vec::new() }, maker);
         let asking = async move {
@@ -197,7 +218,8 @@ impl Tenant {
             _ if error.message().starts_with(NO_PARENT) => Error::not_delivered(error.message()),
             _ => Error::not_delivered(format_args!("{NO_PARENT}: {}", error.message())),
         })?;
-        held.0.lock().insert(parent.clone(), gates.innermost().into_iter().map(Arc::downgrade).collect());
+        let outline = gates.outline().into_iter().map(|(gate, proof)| (Arc::downgrade(gate), proof));
+        held.0.lock().insert(parent.clone(), outline.collect());
         Ok(gates)
     }
 
@@ -228,6 +250,12 @@ impl Tenant {
 
     pub(super) fn voucher(&self, term: &LeaderTerm, id: GrantId) -> Result<RemoteParent> {
         Ok(Signet::of(&self.secret).vouch(self.grant_key(id), self.services().address(term)?))
+    }
+
+    fn signed_voucher(&self, term: &LeaderTerm, id: GrantId) -> Result<Voucher> {
+        let sign = || self.secret.sign(VOUCH_DOMAIN, &term.core.key().0);
+        let vouch = *term.memory(self.space).shares.vouch.get_or_init(sign);
+        Ok(Voucher { parent: self.voucher(term, id)?, vouch })
     }
 
     /// The id in the secret of such a ticket.

@@ -20,7 +20,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::timeout;
 
 use crate::Peer;
-use crate::durable::grants::{OneMethod, SavedAccess, SavedLimits, ended_as_revoked};
+use crate::durable::grants::{OneMethod, SavedAccess, ended_as_revoked};
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::objects::serving;
@@ -77,13 +77,10 @@ struct Pass {
 #[derive(Serialize, Deserialize)]
 struct Contents {
     object: ObjectName,
-    gates: Access,
-    crossed: Vec<(Access, PublicKey, Option<ObjectId>, Access)>,
+    gates: SavedAccess,
+    crossed: Vec<(SavedAccess, PublicKey, Option<ObjectId>, SavedAccess)>,
     first_giver: Option<ObjectId>,
 }
-
-/// A set of gates: its grants, and its roles and expiry.
-type Access = (SavedAccess, SavedLimits);
 
 fn cipher(host: &grano_vat::Peer, cut: &[u8; 16]) -> Cipher {
     let key = blake3::keyed_hash(&host.derive_secret("grano/8/pass"), cut);
@@ -166,14 +163,10 @@ impl Tenant {
         let (cipher, mut count, mut named) = (cipher(host, &cut.id), 0, HashMap::new());
         let holders = host.make_passes(parked, |holder, reference| {
             let name = |gates: &Gates| {
-                let access = || {
-                    let (grants, limits) = gates.without_limits()?;
-                    let limits = SavedLimits::of(&Gates::default().limited(&limits, &term.core)?, &term.core);
-                    Ok((self.access_with_logins(term, &grants)?, limits))
-                };
-                let access: &Result<Access> = named.entry(gates.clone()).or_insert_with(access);
+                let access =
+                    named.entry(gates.clone()).or_insert_with(|| self.access_with_logins(term, gates));
                 let access = access.clone()?;
-                cut.neighbours.extend(access.0.parents.local.iter().map(|it| it.host));
+                cut.neighbours.extend(access.parents.local.iter().map(|it| it.host));
                 Ok(access)
             };
             let Way { gates, crossed, first_giver } = reference.way(name)?;
@@ -264,10 +257,7 @@ impl Tenant {
     }
 
     async fn reference_for(self: &Arc<Self>, term: &Arc<LeaderTerm>, contents: Contents) -> Result<Cap> {
-        let gates_of = async |(grants, limits): Access| {
-            let gates = self.gates_as_saved(term, &grants).await;
-            gates.and_then(|gates| limits.put_on(gates, &term.core)).map_err(ended_as_revoked)
-        };
+        let gates_of = async |access| self.gates_as_saved(term, &access).await.map_err(ended_as_revoked);
         let (gates, mut crossed) = (gates_of(contents.gates).await?, Vec::new());
         for (before, peer, by, through) in contents.crossed {
             crossed.push(Crossed {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use grano_vat::{Cap, Gates, PublicKey, turn};
+use grano_vat::{Cap, Proven, PublicKey, turn};
 
 use crate::GrantId;
 use crate::durable::records::{self, ObjectName};
@@ -49,10 +49,10 @@ pub fn key() -> Option<String> {
 /// It is the same for everybody behind another tenant's folder. [`Access::path`](crate::Access::path) tells those apart,
 /// and [`Peer::revoke_under`](crate::Peer::revoke_under) knows whose shares a caller may revoke.
 pub fn grant() -> Option<GrantId> {
-    grant_among(&turn::gates(), turn::peer()?.key())
+    grant_among(turn::gates().proven(), turn::peer()?.key())
 }
 
-pub(in crate::durable) fn grant_among(gates: &Gates, host: PublicKey) -> Option<GrantId> {
+pub(in crate::durable) fn grant_among(gates: Proven<'_>, host: PublicKey) -> Option<GrantId> {
     gates
         .tags()
         .filter(|gate| !gate.is_of_another_than(&host))

@@ -18,7 +18,7 @@ use super::opening::{LETTER, sealed};
 use super::receipts::{Envelope, Fate, LetterId, Verdict, verdict_in};
 use super::rows::{self, Letter, Run};
 use super::spared;
-use crate::durable::grants::{Parents, SavedLimits, ended_as_revoked};
+use crate::durable::grants::{Parents, SavedAccess, ended_as_revoked};
 use crate::durable::leadership::term::PAGE;
 use crate::durable::saved_refs::Handle;
 use crate::durable::state::SavedId;
@@ -117,7 +117,7 @@ impl<'a> Courier<'a> {
     /// The outcomes of the first of these, and of as many more as it can get.
     async fn deliver(&mut self, letters: &Letters) -> Result<Vec<Outcome>> {
         let access = self.access(letters).await?;
-        let reference = match self.receiver(&access, &letters[0].1.under.limits).await {
+        let reference = match self.receiver(&access, &letters[0].1.under).await {
             // Its sender has been deleted meanwhile.
             Err(error) if is_final(&error) && self.access(letters).await? != access => return Ok(Vec::new()),
             Err(error) if is_final(&error) => return self.withdraw(letters, &error).await,
@@ -154,10 +154,11 @@ impl<'a> Courier<'a> {
     }
 
     /// The live reference, which sends only while that access stands.
-    async fn receiver(&self, access: &Parents, limits: &SavedLimits) -> Result<Cap> {
+    async fn receiver(&self, parents: &Parents, under: &SavedAccess) -> Result<Cap> {
         let Worker { tenant, term, .. } = self.worker;
         let reference = self.handle.get().settled().await?;
-        let gates = tenant.gates_under(term, access, limits).await.map_err(ended_as_revoked)?;
+        let access = SavedAccess { parents: parents.clone(), ..under.clone() };
+        let gates = tenant.gates_as_saved(term, &access).await.map_err(ended_as_revoked)?;
         let reference = reference.guarded_for_good(tenant.peer()?.raw(), gates);
         reference.failure().map_or(Ok(reference), Err)
     }

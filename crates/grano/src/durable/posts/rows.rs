@@ -10,7 +10,7 @@
 //! | `w` saved reference, sender, position | [`Letter`] |
 //! | `b` sender | [`Alarms`] |
 //! | `a` sender, time, serial | [`Alarm`] |
-//! | `v` sender, serial | that alarm's [`SavedAccess`], if it is [`Under::Vouched`] |
+//! | `v` sender, serial | that alarm's [`OldAccess`], if it is [`Under::Vouched`] |
 //! | `v` grant | what a deletion has [spared](super::spared) of it |
 //! | `t` time, sender, serial | the sender's name |
 //! | `y` saved reference, sender, serial | nothing: that alarm will write a letter on it |
@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Millis, millis};
 use crate::durable::grants::record::absent_in_old_records;
-use crate::durable::grants::{SavedAccess, SavedLimits};
+use crate::durable::grants::{OldAccess, SavedAccess, SavedLimits};
 use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::state::SavedId;
@@ -98,16 +98,14 @@ pub(super) struct Letter {
     /// Its method cannot mint for a caller, whose share it does not know.
     pub is_for_share: bool,
     pub content: Content,
-    /// The access of the alarm that it was. Its grants and then its limits follow the rest of the record, if it has any.
+    /// The access of the alarm that it was. It follows the rest of the record, unless it is empty.
     #[serde(skip)]
     pub under: SavedAccess,
 }
 
 impl Letter {
     pub fn to_bytes(&self) -> Vec<u8> {
-        if !self.under.limits.is_empty() {
-            records::to_bytes(&(self, &self.under, &self.under.limits))
-        } else if self.under.parents.is_empty() {
+        if self.under == SavedAccess::default() {
             records::to_bytes(self)
         } else {
             records::to_bytes(&(self, &self.under))
@@ -117,13 +115,7 @@ impl Letter {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         match postcard::take_from_bytes(bytes).map_err(records::unreadable)? {
             (letter, []) => Ok(letter),
-            (letter, under) => {
-                let under = match postcard::take_from_bytes(under).map_err(records::unreadable)? {
-                    (under, []) => under,
-                    (under, limits) => SavedAccess { limits: records::from_bytes(limits)?, ..under },
-                };
-                Ok(Self { under, ..letter })
-            }
+            (letter, under) => Ok(Self { under: SavedAccess::from_end_of_record(under)?, ..letter }),
         }
     }
 
@@ -177,19 +169,13 @@ pub(super) struct Alarm {
 /// The access with which an alarm ends.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Under {
-    Known(SavedAccess),
+    /// Up to format 7.
+    Old(OldAccess),
     /// Up to format 5: other ledgers had to name their grants. It has a record of its own, which is `None` if they did not.
     Vouched,
-    Limited(SavedAccess, SavedLimits),
-}
-
-impl From<SavedAccess> for Under {
-    fn from(mut access: SavedAccess) -> Self {
-        match std::mem::take(&mut access.limits) {
-            limits if limits.is_empty() => Under::Known(access),
-            limits => Under::Limited(access, limits),
-        }
-    }
+    /// In format 7.
+    Limited(OldAccess, SavedLimits),
+    Known(SavedAccess),
 }
 
 /// One of an object's alarms. They ring in this order.

@@ -14,7 +14,7 @@ use super::{Live, Row};
 use crate::data::head::SAVED_REF;
 use crate::data::shape::{self, Shape};
 use crate::data::{self, Data, Fault, Head, Read, Reader, Writer};
-use crate::durable::grants::{SavedLimits, ended_as_revoked, offer_of_host};
+use crate::durable::grants::{Parents, SavedAccess, ended_as_revoked, offer_of_host};
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::records::{self, Space};
@@ -96,10 +96,9 @@ async fn save(tenant: Arc<Tenant>, reference: Cap) -> Result<Handle> {
         ))
     };
     let room = tenant.room_under(&term, tenant.space.saved_refs(), limit).await?.ok_or_else(full)?;
-    let limits = Some(SavedLimits::of(&guard, &term.core)).filter(|it| !it.is_empty());
     // What it is sent later comes out behind these. Behind the bare account, that could make shares after a logout.
-    let guard = tenant.grants_among(&term, &guard).await?.with_logins(&term, &guard)?;
-    let inherited = tenant.parents_among(&term, &inherited).await?.with_logins(&term, &inherited)?;
+    let guard = Some(tenant.save_access(&term, &guard).await?.with_logins(&term, &guard)?);
+    let inherited = tenant.parents_among(&term, &inherited).await?.with_logins(&term, &inherited)?.parents;
     let id = rand::random();
     let offer = offer_of_host(&tenant.peer()?, unguarded, &tenant.sealed(&term, id)?).await?;
 
@@ -111,7 +110,8 @@ async fn save(tenant: Arc<Tenant>, reference: Cap) -> Result<Handle> {
         guard,
         inherited,
         unanswered_since: None,
-        limits,
+        old_guard: Parents::default(),
+        old_limits: None,
     };
     batch.put(&tenant.space.saved_ref(&handle.pin.id), &records::to_bytes(&row));
     let writing = async move { term.write_in_turn(handle.space, batch).await.map(|()| (handle, room)) };
@@ -123,12 +123,12 @@ async fn save(tenant: Arc<Tenant>, reference: Cap) -> Result<Handle> {
 async fn reopen(tenant: Arc<Tenant>, row: Row) -> Result<Cap> {
     let peer = tenant.peer()?;
     let mut reference = peer.ask_host(&row.ticket()?, REOPEN);
-    if row.guard.is_empty() && row.inherited.is_empty() && row.limits.is_none() {
+    let guard = row.guard();
+    if guard == SavedAccess::default() && row.inherited.is_empty() {
         return Ok(reference);
     }
     let term = tenant.serving().await?;
-    let limits = row.limits.unwrap_or_default();
-    let guard = tenant.gates_under(&term, &row.guard, &limits).await.map_err(ended_as_revoked)?;
+    let guard = tenant.gates_as_saved(&term, &guard).await.map_err(ended_as_revoked)?;
     let inherited = tenant.gates_of(&term, &row.inherited).await.map_err(ended_as_revoked)?;
     if !inherited.is_empty() {
         reference = peer.raw().inherit_again(&reference.settled().await?, &inherited)?;

@@ -22,7 +22,7 @@ pub use self::handle::SavedRef;
 pub(super) use self::handle::{Handle, loader, loading};
 pub(super) use self::release::{run, take_up};
 pub(super) use self::uses::{Pin, Save, no_posts, note_deletion, save};
-use super::grants::{Parents, SavedLimits, unless_record_ends};
+use super::grants::{Parents, SavedAccess, SavedLimits, unless_record_ends};
 use super::records::Space;
 use super::slots::shrink;
 use super::state::SavedId;
@@ -36,18 +36,27 @@ const IDLE_SWEEPS: u8 = 6;
 struct Row {
     holder: PublicKey,
     ticket: String,
-    /// The grants that the reference came in through. Only its holder checks those.
-    guard: Parents,
+    /// Up to format 7: the grants of its guard.
+    old_guard: Parents,
     /// Those that guarded it at earlier holders. Its host checks them too, but may be the one that is revoked.
     inherited: Parents,
     /// When its host first failed to answer its release.
     unanswered_since: Option<SystemTime>,
-    /// The roles and the expiry that it came in through, which are part of its guard.
+    /// In format 7: the roles and the expiry of its guard.
     #[serde(deserialize_with = "unless_record_ends")]
-    limits: Option<SavedLimits>,
+    old_limits: Option<SavedLimits>,
+    /// The access that the reference came in through. Only its holder checks that.
+    #[serde(deserialize_with = "unless_record_ends")]
+    guard: Option<SavedAccess>,
 }
 
 impl Row {
+    /// An earlier format does not say which of its grants were proven, so none is.
+    fn guard(&self) -> SavedAccess {
+        let limits = self.old_limits.clone().unwrap_or_default();
+        self.guard.clone().unwrap_or(SavedAccess { limits, ..SavedAccess::claiming(self.old_guard.clone()) })
+    }
+
     fn ticket(&self) -> Result<Ticket> {
         self.ticket.parse()
     }
