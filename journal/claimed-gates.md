@@ -25,11 +25,13 @@ But gates had come to say who a caller is: for `revoke_under`, `user()`, `grant(
 | A stand-in for each claimed held gate | Every honest share across three nodes would be held twice, and its revocation would take two terms. |
 | Check a voucher by asking its tenant | An alarm is set in a turn, which cannot wait. |
 | Own a key by its proven grants alone | All the guests of a guest would share keys, and a partner's move would change the owner, so a repeat would run twice. |
-| Give a repeat the answer that is filed under the other spelling | A stranger who guesses a key and its arguments would read Alice's answer. It fails instead. |
+| Give every repeat the answer that is filed under the other spelling | A stranger who guesses a key and its arguments would read Alice's answer. So a claimed repeat fails. A proven one gets the answer, as it did before. |
+| Leave claimed grants out of `path` | Built first. An honest chain that leaves a node and comes back then lost its first grants, though `path` promises all. They are marked instead. |
 
 A first try left `revocable_part` as it was, which made a claimed gate proven in any forward to another node. An existing test counted one gate too many, and so showed it.
 
 ## What remains
 
 A key keeps its usual owner if the claims came with a proven share of the node that made them, since nobody else has that share. So two holders of the very same ticket of another node's, one of whom has been called by the other's guest, can meet in that guest's keys.
+A stranger who guesses both a key and its exact arguments can make that call first, and Alice's then counts as its repeat. An honest partner's first try is the same bytes.
 The ids in a held gate's lineage, and other nodes' entries in `path`, are still their makers' word. They cannot spell the owner of a call that came through the host's own grant alone.

@@ -8,6 +8,6 @@
 
 **Fix.** Each parent of a saved access says whether it is proven, and only those entitle. See [claimed gates](../claimed-gates.md).
 
-**Test.** In `access/strangers.rs`: `she_revokes_none_of_her_visitors_shares_which_the_visitor_still_can`, `her_tickets_use_up_her_own_quota_and_not_her_visitors`, `her_visitors_grant_is_not_on_her_path`, `a_viewers_gate_does_not_make_a_narrowed_reference_her_own` and `a_forward_takes_a_claimed_gate_along_as_claimed`.
+**Test.** In `access/strangers.rs`: `she_revokes_none_of_her_visitors_shares_which_the_visitor_still_can`, `her_tickets_use_up_her_own_quota_and_not_her_visitors`, `her_visitors_grant_is_only_a_claim_on_her_path`, `a_viewers_gate_does_not_make_a_narrowed_reference_her_own` and `a_forward_takes_a_claimed_gate_along_as_claimed`.
 
-**Cost.** A caller whose every grant has come by way of a third node, which added no share of its own, can revoke nothing. Nor can one whose role comes only from such a grant. `path` leaves out this node's grants if they came that way.
+**Cost.** A caller whose every grant has come by way of a third node, which added no share of its own, can revoke nothing. Nor can one whose role comes only from such a grant. `path` marks a claimed grant `is_claimed`, and a program that trusts its entries must look at that.

@@ -6,8 +6,8 @@
 
 **Cause.** A key's owner was made from all the grants of the call, claimed ones too.
 
-**Fix.** An owner that rests on a claim alone gets a mark in front. A new key is also looked up under its other spelling, and a call with the very same arguments fails there and does not run twice. See [claimed gates](../claimed-gates.md).
+**Fix.** An owner that rests on a claim alone gets a mark in front. A new key is also looked up under its other spelling, where only a call with the very same arguments counts, so a repeat never runs twice. See [claimed gates](../claimed-gates.md).
 
 **Test.** `her_keys_are_not_her_visitors` and `a_repeat_does_not_run_twice_when_a_partner_comes_to_claim_her_gate_or_stops_to`, in `access/strangers.rs`.
 
-**Cost.** One more read for each new key. If a folder that adds no share of its own moves between two tries of a call, the second fails with "may have run", and does not get the first answer.
+**Cost.** One more read for each new key. If a folder that adds no share of its own leaves the host's node between two tries of a call, the second fails with "may have run", and does not get the first answer.

@@ -12,7 +12,8 @@ impl Gate {
         Some(self.held.as_ref()?.lineage.get()?)
     }
 
-    fn grant(self: &Arc<Self>) -> u128 {
+    /// The tag of the grant that it stands for on any node, or zero. Another node's rests on its word.
+    pub fn grant(self: &Arc<Self>) -> u128 {
         let gate = self.original();
         gate.told().map_or(gate.lasting_tag(), |told| told.grant)
     }

@@ -76,7 +76,12 @@ impl CallKey {
 
     /// The host's own grant that it has come through.
     pub(crate) fn grant(&self) -> Option<GrantId> {
-        GrantId::of_gate_tag(Owner::take(&mut self.as_str())?.grant).filter(|_| !self.0.starts_with(CLAIMED))
+        GrantId::of_gate_tag(Owner::take(&mut self.as_str())?.grant).filter(|_| !self.is_claimed())
+    }
+
+    /// Whether its owner rests on another node's claim.
+    pub(crate) fn is_claimed(&self) -> bool {
+        self.0.starts_with(CLAIMED)
     }
 
     fn unclaimed(&self) -> Self {
@@ -87,8 +92,7 @@ impl CallKey {
     /// a stranger's.
     pub(crate) fn other_receipt_name(&self) -> Option<String> {
         Owner::take(&mut self.as_str())?;
-        let other =
-            if self.0.starts_with(CLAIMED) { self.unclaimed() } else { Self(format!("{CLAIMED}{self}")) };
+        let other = if self.is_claimed() { self.unclaimed() } else { Self(format!("{CLAIMED}{self}")) };
         Some(other.receipt_name())
     }
 

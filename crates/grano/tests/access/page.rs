@@ -112,9 +112,10 @@ impl Page {
         Ok((access.user(), access.login(), grano::grant()))
     }
 
+    /// Each grant, and whether it is only claimed.
     #[role(any)]
-    pub async fn path(_: &This<Self>) -> Result<Vec<GrantId>> {
-        Ok(grano::access()?.path().await?.iter().map(|it| it.id).collect())
+    pub async fn path(_: &This<Self>) -> Result<Vec<(GrantId, bool)>> {
+        Ok(grano::access()?.path().await?.iter().map(|it| (it.id, it.is_claimed)).collect())
     }
 }
 

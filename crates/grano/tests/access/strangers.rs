@@ -6,7 +6,7 @@ use tokio::time::sleep;
 
 use crate::page::{Page, share};
 use crate::site::{OUTSIDE, Site, User};
-use crate::{MINUTE, assert_ended, kind};
+use crate::{MINUTE, assert_ended};
 
 struct Visit {
     site: Site,
@@ -170,12 +170,16 @@ async fn her_tickets_use_up_her_own_quota_and_not_her_visitors() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn her_visitors_grant_is_not_on_her_path() -> Result<()> {
-    for home in &HOMES[..2] {
-        let visit = Visit::at(*home, Config::default()).await?;
-        assert_eq!(visit.alice.home.get("memo").path().await?, [visit.alice.account]);
+async fn her_visitors_grant_is_only_a_claim_on_her_path() -> Result<()> {
+    for home in HOMES {
+        let visit = Visit::at(home, Config::default()).await?;
+        assert_eq!(visit.alice.home.get("memo").path().await?, [(visit.alice.account, false)]);
         for (how, memo) in visit.disguises().await? {
-            assert_eq!(memo.path().await?, [], "{home:?}, {how}");
+            assert_eq!(memo.path().await?, [(visit.alice.account, true)], "{home:?}, {how}");
+            let ticket = share(&memo).await?;
+            let path = visit.site.open(&ticket).await?.path().await?;
+            assert!(path.contains(&(ticket.grant_id(), false)), "{home:?}, {how}");
+            assert!(path.contains(&(visit.alice.account, true)), "{home:?}, {how}");
         }
     }
     Ok(())
@@ -243,7 +247,9 @@ async fn a_repeat_does_not_run_twice_when_a_partner_comes_to_claim_her_gate_or_s
         assert_eq!(pay("rent").await, Ok(1));
         site.node(from).move_peer(&partner, site.node(to).key()).await?;
         sleep(MINUTE).await;
-        assert_eq!(kind(pay("rent").await), Some(ErrorKind::Failed));
+        // A claim does not earn her answer.
+        let repeat = pay("rent").await.map_err(|error| error.kind());
+        assert_eq!(repeat, if to == 0 { Ok(1) } else { Err(ErrorKind::Failed) });
         assert_eq!(pay("gas").await, Ok(2));
     }
     Ok(())

@@ -68,6 +68,10 @@ pub struct Share {
     /// When it ends by itself. One of its parents may end sooner.
     #[serde(default)]
     pub expires: Option<SystemTime>,
+    /// On a path: a node other than its host's says that the call came through it. The call ends with it, but any node
+    /// that its holder has called could say the same. So never take such a grant for the caller's own.
+    #[serde(default)]
+    pub is_claimed: bool,
 }
 
 crate::data::serde::trusted!(Share: "share", MAP;);
@@ -136,6 +140,7 @@ impl Tenant {
             label: shown(&record.label),
             roles: record.roles(),
             expires: record.expiry(),
+            is_claimed: false,
         }
     }
 

@@ -21,16 +21,27 @@ impl Access {
     /// Alice, where [`grant`](crate::grant) gives only the first. Other ledgers are asked each time, and this fails
     /// if one does not answer. It fails too behind a [revocable](crate::Ref::revocable) reference, which is no grant.
     ///
-    /// A grant of this node is left out if only another node says that the call came through it.
+    /// Some may only be [claimed](Share::is_claimed), and those say nothing of who is calling.
     pub async fn path(&self) -> Result<Vec<Share>> {
         let tenant = Tenant::of(&self.peer)?;
         let (term, gates) = (tenant.serving().await?, self.all_gates()?);
         let access = tenant.save_access(&term, &gates).await?;
+        let mut proven = HashSet::<GrantId>::from_iter(access.proven.iter().map(|it| it.id));
         let mut path = tenant.path_to(&term, access.parents).await.map_err(ended_meanwhile)?;
-        let tagged = |gate: &Arc<Gate>| Some((gate.spec().host?, gate.lasting_tag()));
-        let proven: HashSet<_> = gates.proven().iter().filter_map(tagged).collect();
-        let claimed: HashSet<_> = gates.iter().filter_map(tagged).filter(|it| !proven.contains(it)).collect();
-        path.retain(|share| !claimed.contains(&(share.host, share.id.gate_tag())));
+        // Whatever a proven grant was minted under, one that is only claimed here stays so.
+        let mut claimed = HashSet::<u128>::from_iter(gates.iter().map(Gate::grant));
+        // Another node could give a gate of its own the id of one of this node's.
+        let is_namesake =
+            |gate: &Arc<Gate>| gate.is_held() && gates.iter().any(|it| it.spec().tag == gate.grant());
+        gates
+            .proven()
+            .iter()
+            .filter(|gate| !is_namesake(gate))
+            .for_each(|gate| _ = claimed.remove(&gate.grant()));
+        for share in path.iter_mut().rev() {
+            share.is_claimed = !proven.contains(&share.id) || claimed.contains(&share.id.gate_tag());
+            proven.extend(share.parents.iter().filter(|_| !share.is_claimed));
+        }
         Ok(path)
     }
 }
@@ -86,7 +97,10 @@ impl Parents {
 
 fn lead_to(parent: &RemoteParent) -> Finding {
     let (GrantKey { host, id }, (parents, type_name, label, roles)) = (parent.key(), Default::default());
-    Finding::new(Share { host, id, parents, type_name, label, roles, expires: None }, Some(parent.ticket()))
+    Finding::new(
+        Share { host, id, parents, type_name, label, roles, expires: None, is_claimed: false },
+        Some(parent.ticket()),
+    )
 }
 
 impl Tenant {
