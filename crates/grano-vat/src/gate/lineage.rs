@@ -12,9 +12,15 @@ impl Gate {
         Some(self.held.as_ref()?.lineage.get()?)
     }
 
-    fn grant(self: &Arc<Self>) -> u128 {
+    /// The tag of the grant that it stands for on any node, or zero. Another node's rests on its word.
+    pub fn grant(self: &Arc<Self>) -> u128 {
         let gate = self.original();
         gate.told().map_or(gate.lasting_tag(), |told| told.grant)
+    }
+
+    /// Its shares, and its own grant if that is for first contact.
+    pub(super) fn grants(&self) -> impl Iterator<Item = u128> {
+        self.shares().iter().copied().chain(Some(self.lasting_tag()).filter(|&tag| tag != 0))
     }
 
     fn shares(&self) -> &[u128] {
