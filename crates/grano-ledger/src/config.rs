@@ -41,6 +41,11 @@ pub trait Transport: Send + Sync + 'static {
     /// Sends a request of at most [`MAX_MESSAGE`](crate::MAX_MESSAGE) bytes and returns the reply.
     fn call(&self, to: &Member, request: Vec<u8>) -> BoxFuture<'static, Result<Vec<u8>, String>>;
 
+    /// Fails if a node that has been invited must not take a keeper's place. It must not hang.
+    fn ask_consent(&self, _keeper: &Member) -> BoxFuture<'static, Result<(), String>> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// Whether `spare` is known to have no room for a copy of this node's records. It must not hang.
     fn lacks_room(&self, _spare: &Member) -> BoxFuture<'static, bool> {
         Box::pin(async { false })

@@ -105,6 +105,12 @@ impl Ledger {
         self.node().host.keepers()
     }
 
+    /// Who really keeps this node's group. `None` unless it leads that, since its records may be of any age.
+    pub fn keeping(&self) -> Option<crate::Keeping> {
+        let node = self.node();
+        node.group(node.host.config.me.id).ok()?.keeping()
+    }
+
     /// The homes whose groups this node may keep.
     pub fn keeps_for(&self) -> Vec<Member> {
         self.node().host.keeps_for.lock().clone()

@@ -63,6 +63,6 @@ pub use ledger::{CaughtUp, Ledger};
 pub use own_folder::own_folder_in;
 pub use salvage::{LOST, lost_range};
 pub use seal::Provenance;
-pub use status::{GroupStatus, Phase};
+pub use status::{GroupStatus, Keeping, Phase};
 pub use time::Clock;
 pub use wire::MAX_MESSAGE;

@@ -37,6 +37,17 @@ impl GroupStatus {
     }
 }
 
+/// Who keeps a node's own group, by the word of that node while it leads.
+#[derive(Clone, Debug)]
+pub struct Keeping {
+    /// With any that are joining or leaving. Until the first two have joined, those of the configuration.
+    pub keepers: Vec<Member>,
+    /// Whether none is joining or leaving.
+    pub is_settled: bool,
+    /// Whether each has had every record up to the last change of members.
+    pub are_copied: bool,
+}
+
 /// What a node is doing in a group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Phase {

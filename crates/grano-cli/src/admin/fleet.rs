@@ -29,6 +29,15 @@ impl Untold {
     }
 }
 
+/// How a retirement has ended.
+#[derive(grano::Data)]
+pub(crate) struct Retired {
+    pub key: String,
+    /// Otherwise it may have been unable to say which ledgers it keeps.
+    pub by_itself: bool,
+    pub untold: Vec<Untold>,
+}
+
 /// Each node as `KEY@HOST:PORT`.
 #[derive(grano::Data, Serialize, Deserialize)]
 #[data(ignore_serde)]

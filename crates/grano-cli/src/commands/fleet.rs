@@ -6,7 +6,7 @@ use grano::{Contact, Fleet, Ref};
 use serde_json::json;
 
 use super::{AdminAccess, rebalance, rolling, survey};
-use crate::admin::{Admin, FleetIds, Untold};
+use crate::admin::{Admin, FleetIds, Retired, Untold};
 use crate::args::FleetCommand;
 use crate::config::layout::{self, Site};
 use crate::config::{Address, FILE_NAME, NodeConfig, fleet, format_contact, parse_contact};
@@ -32,14 +32,19 @@ pub(super) async fn run(
         }),
         FleetCommand::Add { folder, address, keepers } => add(admin, folder, address, keepers, output).await,
         FleetCommand::Retire { node, to } => {
-            let (key, untold) =
+            let Retired { key, by_itself, untold } =
                 progress("Moving its keeping and its tenants", admin.retire_node(node, to)).await??;
             let cure = format!(
                 "It has retired, so stop it. They try again by themselves: mend what they say, or take {key} out of their `keeps_for` and fleet files"
             );
             let silent = check_all_told(&untold, &cure)?;
             output.show(&json!({ "retired": key, "silent": silent }), |_| {
-                format!("{} has no tenants, keeps no ledger and has left the fleet. Stop it, delete its folder, and back its tenants' new homes up.", short(&key))
+                let key = short(&key);
+                if by_itself {
+                    format!("{key} has no tenants, keeps no ledger and has left the fleet. Stop it, delete its folder, and back its tenants' new homes up.")
+                } else {
+                    format!("{key} has no tenants and has left the fleet. Back its tenants' new homes up. If its folder still exists, it may hold others' ledgers: keep it until every node that it kept for is ready with two other keepers.")
+                }
             })
         }
     }

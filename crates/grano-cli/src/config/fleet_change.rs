@@ -21,7 +21,7 @@ impl NodeConfig {
 
     pub(crate) fn save_change(&self, change: &FleetChange) -> Outcome {
         match change {
-            FleetChange::Keepers(nodes) => save_lists(&self.keeping_file()?, &[("keepers", nodes)]),
+            FleetChange::Keepers(nodes) => self.save_keepers(nodes),
             FleetChange::KeepsFor(nodes) => save_lists(&self.keeping_file()?, &[("keeps_for", nodes)]),
             FleetChange::Fleet(fleet) => self.fleet.iter().try_for_each(|given| {
                 let file = self.fleet_in_volume().map_or_else(|| real(given), Ok)?;

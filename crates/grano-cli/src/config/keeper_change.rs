@@ -9,22 +9,17 @@ use super::fleet_change::save_lists;
 use crate::failure::{Exit, Failure, Outcome};
 use crate::secrets::PrivateFile;
 
-pub(crate) struct KeeperChange<'a> {
-    config: &'a NodeConfig,
-    pub old: PublicKey,
-}
-
-impl<'a> KeeperChange<'a> {
+impl NodeConfig {
     /// `old` is the start of a keeper's key, or its whole id. After an interrupted change it may be only
     /// in the file, or only among the ledger's `keepers`. `None` if it is in neither, and `new` is in both.
-    pub(crate) fn plan(
-        config: &'a NodeConfig,
+    pub(crate) fn keeper_to_replace(
+        &self,
         old: &str,
         new: &Contact,
         keepers: Vec<Contact>,
-    ) -> Outcome<Option<Self>> {
+    ) -> Outcome<Option<PublicKey>> {
         let start = old.split('@').next().unwrap_or_default().trim().to_lowercase();
-        let configured = config.reload()?.keepers;
+        let configured = self.reload()?.keepers;
         let keys = configured.iter().chain(&keepers).map(|keeper| keeper.key);
         let leaving: BTreeSet<_> = keys.filter(|key| key.to_string().starts_with(&start)).collect();
         if leaving.is_empty() && configured.contains(new) && keepers.iter().any(|it| it.key == new.key) {
@@ -32,20 +27,19 @@ impl<'a> KeeperChange<'a> {
         }
         let (Some(&old), 1) = (leaving.first(), leaving.len()) else {
             let message =
-                format!("`{start}` is not the start of one keeper's key in {}", config.path.display());
+                format!("`{start}` is not the start of one keeper's key in {}", self.path.display());
             return Err(Failure::new(Exit::BadInput, message));
         };
         // Find out now whether the file can be rewritten.
-        PrivateFile::stage(&config.keeping_file()?)?;
-        Ok(Some(Self { config, old }))
+        PrivateFile::stage(&self.keeping_file()?)?;
+        Ok(Some(old))
     }
 
-    /// Returns the key of the keeper that left.
-    pub(crate) fn save(self, keepers: &[Contact]) -> Outcome<String> {
+    pub(super) fn save_keepers(&self, keepers: &[Contact]) -> Outcome {
         // The keeper that stays keeps its place.
-        let (mut keepers, earlier) = (keepers.to_vec(), self.config.reload()?.keepers);
-        keepers.sort_by_key(|keeper| earlier.iter().all(|it| it.key != keeper.key));
-        save_lists(&self.config.keeping_file()?, &[("keepers", &keepers)])?;
-        Ok(self.old.to_string())
+        let (mut keepers, earlier) = (keepers.to_vec(), self.reload()?.keepers);
+        keepers
+            .sort_by_key(|keeper| earlier.iter().position(|it| it.key == keeper.key).unwrap_or(usize::MAX));
+        save_lists(&self.keeping_file()?, &[("keepers", &keepers)])
     }
 }

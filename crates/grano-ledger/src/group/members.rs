@@ -11,7 +11,7 @@ use tokio::{sync::oneshot, task::JoinHandle};
 
 use super::Group;
 use crate::{
-    Error, Member, MemberId, Phase, Result,
+    Error, Keeping, Member, MemberId, Phase, Result,
     raft::{self, Raft},
     time::{BUSY_TICK, ms},
 };
@@ -59,6 +59,21 @@ impl Group {
     /// Meanwhile a write needs two majorities, which one follower may not complete.
     pub(crate) fn is_changing_members(&self) -> bool {
         self.machine.is_joint()
+    }
+
+    pub(crate) fn keeping(&self) -> Option<Keeping> {
+        // In the order in which a change passes through them, so that none is missed.
+        let invited = self.state.lock().invited.clone();
+        let (applied, latest) = (self.machine.membership(), self.membership());
+        let is_settled =
+            invited.is_none() && latest.log_id() == applied.log_id() && latest.get_joint_config().len() == 1;
+        let members = latest.nodes().chain(applied.nodes()).map(|(_, member)| self.locate(member));
+        let mut keepers = BTreeMap::from_iter(members.chain(invited).map(|member| (member.id, member)));
+        keepers.remove(&self.me());
+        let keepers = if keepers.is_empty() { self.host.keepers() } else { keepers.into_values().collect() };
+        let are_copied = self.is_fully_copied(&self.raft()?);
+        let leads = self.phase() == Phase::Leading && self.live_leader() == Some(self.me());
+        leads.then_some(Keeping { keepers, is_settled, are_copied })
     }
 
     async fn grow(self: Arc<Self>, raft: Raft) {
@@ -149,6 +164,9 @@ impl Group {
         if !has_begun {
             let refusal = |why| Error::Unavailable(format!("{} cannot become a keeper: {why}", new.id));
             self.await_ready(&new, false).await.map_err(refusal)?;
+            if new.id != old {
+                self.host.transport.ask_consent(&new).await.map_err(refusal)?;
+            }
             // The new one cannot start without it, and meanwhile no write would have a majority.
             for staying in self.members().iter().filter(|it| ![self.me(), old, new.id].contains(&it.id)) {
                 let refusal =

@@ -10,7 +10,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::objects::{Shelf, builder, eventually};
 
+mod retirements;
 mod tickets;
+mod yard;
 
 const SECOND: Duration = Duration::from_secs(1);
 

@@ -13,9 +13,8 @@ use tokio::time::sleep;
 
 use super::history::Event;
 use super::requests::Request;
-use super::{ENOUGH_SEEDS, Fleet, news};
+use super::{ENOUGH_SEEDS, Fleet, news, relief};
 use crate::durable::leadership::group::Groups;
-use crate::durable::leadership::stays;
 use crate::durable::{Durable, Services, contact, ledger_error, member};
 
 const ASKED_AT_ONCE: usize = 64;
@@ -52,7 +51,7 @@ impl Services {
         self.recorder.clone().ok_or_else(fixed)
     }
 
-    async fn record(&self, change: FleetChange) -> Result<()> {
+    pub(super) async fn record(&self, change: FleetChange) -> Result<()> {
         let recorder = self.recorder()?;
         self.blocking(move || recorder(change)).await
     }
@@ -66,13 +65,6 @@ impl Services {
             self.directory.set_fleet(fleet);
         }
         Ok(())
-    }
-
-    /// Those in its ledger, or else those that have yet to join that.
-    fn keepers(&self) -> Vec<Contact> {
-        let own = self.ledger.status().into_iter().take(1).flat_map(|own| own.members);
-        let joined = Vec::from_iter(own.filter(|it| it.id.0 != self.key.0));
-        if joined.is_empty() { self.ledger.keepers() } else { joined }.into_iter().map(contact).collect()
     }
 
     pub(super) fn keeps_for(&self) -> Vec<Contact> {
@@ -102,18 +94,8 @@ pub(super) async fn keep_for(groups: &Groups, home: Contact) -> Result<()> {
 }
 
 impl Groups {
-    async fn ask_to_keep(self: &Arc<Self>, keeper: &Contact) -> Result<()> {
+    pub(super) async fn ask_to_keep(self: &Arc<Self>, keeper: &Contact) -> Result<()> {
         self.ask(keeper, Request::Keep(self.own.services.core.contact())).await
-    }
-
-    pub async fn replace_keeper(self: &Arc<Self>, old: PublicKey, new: Contact) -> Result<()> {
-        let services = &self.own.services;
-        if services.fleet_node(new.key).is_ok() {
-            // Its own settings may name this node, and if not the ledger says so.
-            let _ = self.ask_to_keep(&new).await;
-        }
-        stays::before_dropping(&self.own, old).await?;
-        services.ledger.replace_keeper(MemberId(old.0), member(new)).await.map_err(ledger_error)
     }
 
     /// Waits for each node until it answers, or its link breaks.
@@ -151,9 +133,9 @@ impl Groups {
 pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>, spares: Vec<Contact>) {
     let services = &groups.own.services;
     let enlist = async |keeper: Contact| {
-        drop(services.directory.fleet.subscribe().wait_for(|fleet| fleet.has(keeper.key)).await);
-        let is_spare = spares.contains(&keeper);
+        let (is_spare, mut fleet) = (spares.contains(&keeper), services.directory.fleet.subscribe());
         while is_spare || services.ledger.status()[0].members.len() < 2 {
+            drop(fleet.wait_for(|fleet| fleet.has(keeper.key)).await);
             match groups.ask_to_keep(&keeper).await {
                 Ok(()) if is_spare => sleep(REMIND).await,
                 Ok(()) => break,
@@ -161,8 +143,10 @@ pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>, spares: Vec<
             }
         }
     };
-    let enlisting = services.ledger.keepers().into_iter().map(contact).chain(spares.clone()).map(&enlist);
-    tokio::join!(join_all(enlisting), remind_keepers(&groups), news::keep_up(&groups));
+    let keepers = Vec::from_iter(services.ledger.keepers().into_iter().map(contact));
+    let enlisting = join_all(keepers.iter().chain(&spares).cloned().map(&enlist));
+    let tending = relief::tend_keepers(&groups, keepers, &spares);
+    tokio::join!(enlisting, remind_keepers(&groups), tending, news::keep_up(&groups));
 }
 
 /// Asks each keeper that has no current copy to keep this node's ledger. It never returns.
@@ -176,51 +160,16 @@ async fn remind_keepers(groups: &Arc<Groups>) {
             continue;
         }
         let absent = services.ledger.status().swap_remove(0).absent;
-        let mut keepers = services.keepers();
+        let keepers = services.ledger.keeping().into_iter().flat_map(|it| it.keepers);
+        let mut keepers = Vec::from_iter(keepers.map(contact));
         keepers.retain(|it| absent.contains(&MemberId(it.key.0)) && services.fleet_node(it.key).is_ok());
         join_all(keepers.iter().map(|keeper| groups.ask_to_keep(keeper))).await;
     }
 }
 
-/// If `leaving` is one of this node's keepers, puts the first of `heirs` that agrees in its place.
-pub(super) async fn relieve(groups: &Arc<Groups>, leaving: PublicKey, heirs: Vec<PublicKey>) -> Result<()> {
-    let services = &groups.own.services;
-    let is_keeper = || services.keepers().iter().any(|keeper| keeper.key == leaving);
-    // Any other node's retirement must not wait behind a replacement.
-    if !is_keeper() {
-        return Ok(());
-    }
-    let _one_at_a_time = services.relieving.lock().await;
-    if !is_keeper() {
-        return Ok(());
-    }
-    let keepers = services.keepers();
-    // Finds out now whether the change can be saved.
-    services.record(FleetChange::Keepers(keepers.clone())).await?;
-    let mut failure = Error::failed("no other node is left to keep its ledger, so add one first");
-    for heir in
-        heirs.into_iter().filter(|&it| it != services.key && keepers.iter().all(|keeper| keeper.key != it))
-    {
-        let Ok(heir) = services.fleet_node(heir).map(|it| services.directory.locate(it)) else { continue };
-        match groups.ask_to_keep(&heir).await {
-            // Not as a break, which would pass for this node's own silence.
-            Err(error) => failure = Error::failed(error.message()),
-            Ok(()) => {
-                // It may have taken effect even if it fails.
-                let replaced = groups.replace_keeper(leaving, heir).await;
-                return services.record(FleetChange::Keepers(services.keepers())).await.and(replaced);
-            }
-        }
-    }
-    Err(failure)
-}
-
 /// Stops keeping the ledger of a node that has retired.
 pub(super) async fn forget(groups: &Groups, retired: PublicKey) -> Result<()> {
     let services = &groups.own.services;
-    if services.keepers().iter().any(|keeper| keeper.key == retired) {
-        return Err(Error::failed("its ledger still has that node as a member"));
-    }
     let (_one_at_a_time, mut homes) = (services.recording.lock().await, services.keeps_for());
     if homes.extract_if(.., |home| home.key == retired).count() > 0 {
         services.record(FleetChange::KeepsFor(homes)).await?;

@@ -22,6 +22,7 @@ pub(super) mod membership;
 pub(super) mod news;
 pub(super) mod placement;
 mod questions;
+pub(super) mod relief;
 pub(super) mod requests;
 mod retirement;
 mod room;

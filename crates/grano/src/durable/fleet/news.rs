@@ -11,7 +11,8 @@ use grano_vat::{Contact, Error, PublicKey, Result};
 use tokio::time::sleep;
 
 use super::history::{Change, Changes, Digest, Digests, Parts};
-use super::membership::{forget, relieve};
+use super::membership::forget;
+use super::relief::replace_if_keeper;
 use super::requests::{Request, says_retired};
 use crate::durable::Services;
 use crate::durable::leadership::group::Groups;
@@ -121,7 +122,7 @@ async fn take(groups: &Arc<Groups>, mut told: Changes) -> Result<()> {
     let (mut done, mut outcome) = (Changes::new(), Ok(()));
     for (node, change) in retirements {
         let heirs = Vec::from_iter(services.directory.fleet.borrow().keys());
-        match relieve(groups, node, heirs).and_then(|()| forget(groups, node)).await {
+        match replace_if_keeper(groups, node, heirs).and_then(|()| forget(groups, node)).await {
             Ok(()) => _ = done.insert(node, change),
             Err(error) => outcome = Err(error),
         }
@@ -145,5 +146,10 @@ async fn make(services: &Services, changes: Changes) -> Result<()> {
 impl Services {
     pub(super) fn knows_retired(&self, node: &PublicKey) -> bool {
         self.directory.history.latest(node).is_some_and(|latest| !latest.is_joining())
+    }
+
+    /// Whether it has retired, and the operator has not listed it again.
+    pub(super) fn has_left(&self, node: PublicKey) -> bool {
+        self.knows_retired(&node) && !self.directory.fleet.borrow().has(node)
     }
 }

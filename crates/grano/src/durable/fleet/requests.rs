@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bequests::{self, Removal};
 use super::history::{Change, Changes, Digest, Parts};
+use super::relief::{self, Leaver};
 use super::{census, membership, news, placement, questions, retirement, room, stand_ins};
 use crate::data;
 use crate::durable::disk::Margin;
@@ -24,6 +25,9 @@ use crate::tickets::requests::request;
 
 /// To a node's root, with a [`Request`].
 pub(in crate::durable) const FLEET: &str = "fleet";
+
+/// No longer request from outside the fleet is decoded.
+const LONGEST_OPEN: usize = 64;
 
 const UNLISTED: &str = "does not list the caller";
 const RETIRED: &str = ", which has retired";
@@ -56,9 +60,13 @@ pub(in crate::durable) enum Request {
     Keep(#[serde(with = "WrittenContact")] Contact),
     Changed(PublicKey, Change),
     Relieve {
-        leaving: PublicKey,
+        leaver: Leaver,
         heirs: Vec<PublicKey>,
     },
+    /// Like the next, it may come from outside the fleet, since a ledger's members need not share one.
+    CanSpare(Leaver),
+    Consent,
+    Wards,
     Compare(Digest),
     Trade(Parts, Changes),
     List,
@@ -117,13 +125,25 @@ impl Groups {
     }
 }
 
+/// Whether a node that is not in the fleet may ask that.
+fn is_open(services: &Services, from: Option<PublicKey>, asked: &Request) -> bool {
+    match asked {
+        // Every ticket names the keepers.
+        Request::CanSpare(_) => from.is_some(),
+        Request::Consent => services.keeps_for().iter().any(|home| Some(home.key) == from),
+        _ => false,
+    }
+}
+
 pub(in crate::durable) async fn answer(
     groups: &Arc<Groups>,
     from: Option<PublicKey>,
     asked: &[u8],
 ) -> Result<Payload> {
     let services = &groups.own.services;
-    if !from.is_some_and(|from| services.directory.fleet.borrow().has(from)) {
+    let is_open =
+        || asked.len() <= LONGEST_OPEN && from_bytes(asked).is_ok_and(|it| is_open(services, from, &it));
+    if !from.is_some_and(|from| services.directory.fleet.borrow().has(from)) && !is_open() {
         let why = if from.is_some_and(|from| services.knows_retired(&from)) { RETIRED } else { "" };
         return Err(Error::refused(format_args!("the fleet of node {} {UNLISTED}{why}", services.key)));
     }
@@ -156,9 +176,10 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::IsListed => to_bytes(&()),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
             Request::Changed(node, change) => to_bytes(&news::hear(groups, node, change).await?),
-            Request::Relieve { leaving, heirs } => {
-                to_bytes(&membership::relieve(groups, leaving, heirs).await?)
-            }
+            Request::Relieve { leaver, heirs } => to_bytes(&relief::relieve(groups, leaver, heirs).await?),
+            Request::CanSpare(leaver) => to_bytes(&own.services.check_can_spare(leaver)?),
+            Request::Consent => to_bytes(&relief::consent(groups)?),
+            Request::Wards => to_bytes(&relief::wards(&own.services)),
             Request::Compare(digest) => to_bytes(&news::compare(&own.services, digest)?),
             Request::Trade(parts, told) => to_bytes(&news::trade(groups, parts, told)),
             Request::List => to_bytes(&census::listed(groups)),

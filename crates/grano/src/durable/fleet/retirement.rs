@@ -12,6 +12,7 @@ use super::bequests::Removal;
 use super::census::{Answer, Canvass, Need};
 use super::history::Event;
 use super::membership::{Untold, invalid};
+use super::relief::{Leaver, Ward};
 use super::requests::{Request, is_unlisted, says_retired};
 use crate::durable::leadership::group::{Group, Groups, Tenant};
 use crate::durable::leadership::stays;
@@ -21,6 +22,7 @@ use crate::durable::{Durable, PATIENCE, moves};
 
 const MOVED_AT_ONCE: usize = 4;
 const BEQUEATHED_AT_ONCE: usize = 4096;
+const FOR_WARDS: Duration = Duration::from_secs(2);
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
 
 impl Durable {
@@ -59,12 +61,12 @@ fn keys(nodes: &[Contact]) -> Vec<PublicKey> {
 impl Retirement {
     async fn run(self, heirs: Vec<PublicKey>) -> Result<Untold> {
         if self.is_over().await? {
-            return self.tell_all(Vec::new()).await;
+            return self.repeat().await;
         }
         let term = self.group.serving().await?;
         let _retiring = term.moves.retiring.write().await;
         if self.group.has_retired()? {
-            return self.tell_all(Vec::new()).await;
+            return self.repeat().await;
         } else if let Some(name) = term.ready_names()?.pop() {
             return Err(Error::failed(format!(
                 "it has yet to hear how the move of {name:?} to it has ended"
@@ -116,23 +118,49 @@ impl Retirement {
             .collect()
     }
 
-    /// Returns the silent nodes that do not count on it.
+    /// None if the node is lost, and so cannot say.
+    async fn wards(&self) -> Result<Vec<Ward>> {
+        let (services, node) = (&self.group.services, self.group.services.fleet_node(self.group.home)?);
+        let mut wards: Vec<Ward> =
+            self.groups.ask_within(FOR_WARDS, &node, Request::Wards).await.unwrap_or_default();
+        wards.retain(|ward| !services.has_left(ward.key));
+        Ok(wards)
+    }
+
+    /// Returns the nodes that are silent or do not know their keepers, and whose ledgers it is not known to keep.
     async fn give_up_keeping(&self, heirs: &[PublicKey]) -> Result<Untold> {
-        let others = self.others_but(&Vec::new());
-        let relieve = |turn| Request::Relieve {
-            leaving: self.group.home,
-            heirs: [in_turn(heirs, turn), in_turn(&keys(&others), turn)].concat(),
+        let (mut wards, others) = (self.wards().await?, self.others_but(&Vec::new()));
+        let listed = keys(&others);
+        let outsiders = Vec::from_iter(wards.extract_if(.., |ward| !listed.contains(&ward.key)));
+        self.check_spared_by(outsiders).await?;
+        let ward = |key: PublicKey| wards.iter().find(|ward| ward.key == key);
+        let relieve = |turn: usize| Request::Relieve {
+            leaver: Leaver {
+                key: self.group.home,
+                has_copy: ward(listed[turn]).is_some_and(|it| it.has_copy),
+            },
+            heirs: [in_turn(heirs, turn), in_turn(&listed, turn)].concat(),
         };
-        let untold = self.groups.tell(others.clone(), relieve).await;
-        let kept = if self.group.is_own() { keys(&self.group.services.keeps_for()) } else { Vec::new() };
-        match untold.iter().find(|(home, error)| !error.is_broken() || kept.contains(home)) {
-            Some((home, error)) => {
-                let cure = ". Start it or retire it. If it has never run, take it out of every fleet file";
-                let (why, advice) = (error.message(), if error.is_broken() { cure } else { "" });
-                Err(Error::failed(format!("node {home} cannot do without it yet: {why}{advice}")))
-            }
-            None => Ok(untold),
-        }
+        let untold = self.groups.tell(others, relieve).await;
+        let cure =
+            "Have it serve its ledger, or retire it. If it has never run, take it out of every fleet file";
+        check_unneeded(&untold, |home| ward(home).is_some(), cure).map(|()| untold)
+    }
+
+    /// For homes that take no orders from this node.
+    async fn check_spared_by(&self, wards: Vec<Ward>) -> Result<()> {
+        let homes = wards.iter().map(|ward| Contact { key: ward.key, hints: ward.hints.clone() }).collect();
+        let leaver = |turn: usize| Leaver { key: self.group.home, has_copy: wards[turn].has_copy };
+        let untold = self.groups.tell(homes, |turn| Request::CanSpare(leaver(turn))).await;
+        let has_copy = |home| wards.iter().any(|ward| ward.key == home && ward.has_copy);
+        let cure = "Have it serve its ledger. If it is gone for good, take it out of `keeps_for`";
+        check_unneeded(&untold, has_copy, cure)
+    }
+
+    /// A keeper may have retired it as lost, without knowing which ledgers it keeps.
+    async fn repeat(&self) -> Result<Untold> {
+        let untold = self.tell_all(Vec::new()).await?;
+        self.check_spared_by(self.wards().await?).await.map(|()| untold)
     }
 
     /// Only this ledger can tell a destination that its copy is now the tenant.
@@ -205,6 +233,16 @@ impl Retirement {
         }
         Ok(untold)
     }
+}
+
+/// Fails if a home has said that it needs the node, or one that `must_answer` is silent.
+fn check_unneeded(untold: &Untold, must_answer: impl Fn(PublicKey) -> bool, cure: &str) -> Result<()> {
+    let Some((home, error)) = untold.iter().find(|(home, error)| !error.is_broken() || must_answer(*home))
+    else {
+        return Ok(());
+    };
+    let advice = if error.is_broken() { format!(". {cure}") } else { String::new() };
+    Err(Error::failed(format!("node {home} cannot do without it yet: {}{advice}", error.message())))
 }
 
 /// Fails if one was for a restore, since others then wait for that.

@@ -11,10 +11,10 @@ use grano_vat::{
 };
 
 use crate::durable::files::{ROOM, lacks_room, tell_room};
-use crate::durable::fleet::Directory;
 use crate::durable::fleet::greetings::{self, GREET};
 use crate::durable::fleet::requests::{self, FLEET};
 use crate::durable::fleet::seeds::{self, ANNOUNCE};
+use crate::durable::fleet::{Directory, relief};
 use crate::durable::leadership::group::{Group, Groups};
 use crate::durable::leadership::hand_over::{PUT_OFF, hear_put_off};
 use crate::durable::leadership::quorum::{OUTLOOK, PLAN};
@@ -371,6 +371,14 @@ impl Transport for Links {
         Box::pin(async move {
             let Some(groups) = groups else { return false };
             lacks_room(&groups.own, &spare).await
+        })
+    }
+
+    fn ask_consent(&self, keeper: &Member) -> grano_ledger::BoxFuture<'static, Result<(), String>> {
+        let (groups, keeper) = (self.2.get().and_then(Weak::upgrade), contact(keeper.clone()));
+        Box::pin(async move {
+            let groups = groups.ok_or("this node is starting or stopping")?;
+            relief::ask_consent(groups, keeper).await.map_err(|error| error.message().into())
         })
     }
 }
