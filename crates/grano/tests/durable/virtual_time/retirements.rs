@@ -127,7 +127,6 @@ async fn a_repeated_retirement_waits_for_the_heirs_copy() -> Result<()> {
     eventually("the others have agreed", async || it.keepers(0) == [2, 3].into()).await;
     changing.abort();
     it.kill(0).await;
-    it.network.heal();
     it.network.set_sync_time(it.node(3), Duration::MAX);
     it.start(0).await;
     eventually("it serves", async || it.node(0).ledger_status()[0].is_serving).await;

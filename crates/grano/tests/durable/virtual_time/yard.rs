@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 use grano::testing::Network;
-use grano::{Contact, Fleet, FleetChange, Node, Peer, PublicKey, Result, SecretKey, Ticket};
+use grano::{Contact, Fleet, FleetChange, Node, PublicKey, Result, SecretKey, Ticket};
 use tempfile::TempDir;
 use tokio::time::sleep;
 
@@ -21,7 +21,6 @@ pub struct Files {
 
 pub struct Yard {
     pub network: Network,
-    pub alice: Peer,
     keys: Vec<SecretKey>,
     folder: TempDir,
     files: Vec<Arc<Mutex<Files>>>,
@@ -32,8 +31,8 @@ impl Yard {
     /// Each node is kept by the next two. None runs yet.
     pub async fn plan(seed: u64, size: usize) -> Self {
         let (network, folder) = (Network::seeded(seed), TempDir::new().unwrap());
-        let (alice, keys) = (network.peer().await, Vec::from_iter((0..size).map(|_| network.key())));
-        let mut it = Self { network, alice, keys, folder, files: Vec::new(), nodes: vec![None; size] };
+        let keys = Vec::from_iter((0..size).map(|_| network.key()));
+        let mut it = Self { network, keys, folder, files: Vec::new(), nodes: vec![None; size] };
         for node in 0..size {
             let at = |steps: [usize; 2]| it.contacts(steps.map(|step| (node + step) % size));
             let fleet = Fleet { seeds: it.contacts(0..size), nodes: Vec::new() };
@@ -111,10 +110,12 @@ impl Yard {
         sleep(SECOND).await;
     }
 
+    /// It also ends every cut.
     pub async fn kill(&mut self, node: usize) {
         let node = self.nodes[node].take().unwrap();
         self.network.kill(&node);
         node.close().await;
+        self.network.heal();
     }
 
     fn shell(&self, line: &str) {
