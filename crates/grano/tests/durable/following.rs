@@ -11,7 +11,9 @@ use tokio::time::{Instant, sleep};
 use crate::objects::eventually;
 
 mod beside;
+mod cutting;
 mod held_up;
+mod latecomers;
 mod limits;
 mod listeners;
 mod mixtures;
@@ -20,6 +22,7 @@ mod passes;
 #[cfg(feature = "sabotage")]
 mod sabotage;
 mod shares;
+mod spared;
 mod stops;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -65,6 +68,16 @@ impl Diary {
 
     pub fn never(&self) -> grano::Reply<()> {
         grano::Reply::later(std::future::pending())
+    }
+
+    /// Saves for ever.
+    pub async fn toil(this: &This<Self>) -> Result<()> {
+        for number in 0.. {
+            let step = this.update(move |diary| diary.write("toil".into(), number));
+            let _ = tokio::time::timeout(MOMENT / 4, step).await;
+            sleep(MOMENT / 4).await;
+        }
+        Ok(())
     }
 }
 
@@ -164,7 +177,7 @@ impl Ring {
         let contact =
             |at: usize| Contact { key: self.keys[at % 3].public(), hints: vec!["test.invalid:1".into()] };
         let others = [contact(index + 1), contact(index + 2)];
-        let builder = listeners::register(Node::builder())
+        let builder = cutting::register(listeners::register(Node::builder()))
             .saved::<Diary>()
             .follows::<Diary>()
             .allow_saved_refs::<Diary>()

@@ -1,0 +1,64 @@
+//! Tenants that come or go while their ledger is being passed on.
+
+use super::cutting::Porter;
+use super::*;
+
+#[tokio::test(start_paused = true)]
+pub(super) async fn a_drain_takes_no_new_tenant_until_it_is_called_off() -> Result<()> {
+    let it = Ring::start().await?;
+    let (diary, erin) = (it.open(&it.alice, "diary").await?, it.node(1).peer("erin").await?);
+    let carol = it.node(0).peer("carol").await?;
+    diary.stall(10_000).await?;
+    diary.oneway().write("alice", 0)?;
+    let meddling = async {
+        sleep(SECOND).await;
+        let outcomes = [
+            it.node(0).peer("dave").await.map(drop),
+            it.node(1).move_peer(&erin, it.node(0).key()).await,
+            it.node(0).move_peer(&carol, it.node(1).key()).await,
+        ];
+        it.node(0).undrain();
+        outcomes
+    };
+    let (drained, outcomes) = tokio::join!(it.node(0).drain(), meddling);
+    let is_refused = |it: &Result<()>| it.as_ref().is_err_and(|why| why.message().contains("passed on"));
+    assert!(drained.is_err() && outcomes.iter().all(is_refused), "{drained:?}, {outcomes:?}");
+    sleep(SECOND).await;
+    it.node(0).peer("dave").await?;
+    it.node(1).move_peer(&erin, it.node(0).key()).await
+}
+
+/// A step of a move takes at least one sync, so the drain begins in each of them.
+#[tokio::test(start_paused = true)]
+async fn a_drain_that_begins_at_any_step_of_a_move_at_either_end_loses_nothing() -> Result<()> {
+    for (drained, step) in (0..2).flat_map(|drained| (0..16).map(move |step| (drained, step))) {
+        let it = Ring::start().await?;
+        it.node(0).peer("carol").await?.create("porter", Porter::default()).await?;
+        let (diary, ticket) = (it.open(&it.alice, "diary").await?, it.grant::<Porter>("porter").await?);
+        // A neighbour's message keeps the drain waiting until the move would be over.
+        let erin = it.node(drained).peer("erin").await?;
+        let erins = give(&erin, &erin.create("diary", Diary::default()).await?, &it.bob).await?;
+        erins.stall(2_000).await?;
+        erins.oneway().write("bob", 0)?;
+        it.slow_disks();
+        let draining = async {
+            sleep(step * MOMENT).await;
+            it.node(drained).drain().await.unwrap();
+        };
+        let moving = async {
+            let _may_be_refused = it.leave(Change::Move).await;
+            let (porter, mut accepted) = (it.bob.open::<Porter>(ticket.ticket()).await.unwrap(), Vec::new());
+            for number in 0..200 {
+                accepted.extend(porter.oneway().note(number).ok().map(|()| number));
+                sleep(MOMENT).await;
+            }
+            accepted
+        };
+        let mut noted = Vec::new();
+        let written = stops::sending(&diary, async { noted = tokio::join!(draining, moving).1 }).await;
+        let case = format!("node {drained} at step {step}");
+        assert_eq!(diary.lines().await.map(|it| numbers_of(&it, "alice")), Ok(written), "{case}");
+        assert_eq!(it.bob.open::<Porter>(ticket.ticket()).notes().await?, noted, "{case}");
+    }
+    Ok(())
+}
