@@ -56,7 +56,7 @@ pub fn moving() -> Error {
 }
 
 /// For a call that has begun on a reference that follows, and will get no answer.
-pub(crate) fn interrupted() -> Error {
+pub fn interrupted() -> Error {
     Error::new(ErrorKind::Interrupted, "its host moved while the call was running")
 }
 

@@ -242,6 +242,14 @@ rules! {
     ReplyFollowsLoss,
     /// A hold finishes the messages that a recipient could overtake at the next home.
     FinishUnderBarrier,
+    /// That includes those ahead of a neighbour who has yet to see the reference that he has been sent.
+    FinishBehindNeighbour,
+    /// It goes back for such a one-way message, even if it had meant to leave it.
+    OweUnfinished,
+    /// Its cut drops the methods of the objects that the next home will bring back.
+    EndMethodsAtCut,
+    /// No tenant comes or goes while its ledger is being passed on.
+    FixedTenants,
     /// It honours no certificate whose giver has messages that it may leave.
     RefuseLateHandOff,
     /// An import whose host is leaving is handed on only once that has moved or has stayed.

@@ -8,7 +8,7 @@ use grano_vat::rules::{self, Rule};
 const SEEDS: u64 = 50_000;
 
 /// Random worlds seldom or never need these. `tests/threads` stages a race for each, and takes it out there.
-const STAGED: [Rule; 23] = [
+const STAGED: [Rule; 27] = [
     // Random worlds do, but some then wait for an object that a held-up thread is in.
     Rule::ClaimObjects,
     Rule::LastCheck,
@@ -31,6 +31,10 @@ const STAGED: [Rule; 23] = [
     Rule::ReplyFollowsLoss,
     // These need a ledger, and are in grano's `tests/durable/following/sabotage.rs`.
     Rule::FinishUnderBarrier,
+    Rule::FinishBehindNeighbour,
+    Rule::OweUnfinished,
+    Rule::EndMethodsAtCut,
+    Rule::FixedTenants,
     Rule::RefuseLateHandOff,
     Rule::HandOffAwaitsMove,
     Rule::InterruptBeforeMoved,

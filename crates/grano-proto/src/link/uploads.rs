@@ -114,6 +114,24 @@ impl<H: Host> Uploads<H> {
         self.sending[self.last] = Some(upload.into());
     }
 
+    /// Takes those of a session's uploads that are meant, each with its index if it has begun.
+    pub fn take_all_of(
+        &mut self,
+        session: SessionSlot,
+        is_meant: impl Fn(&Upload<H>) -> bool,
+    ) -> Vec<(Option<u8>, Upload<H>)> {
+        let mut taken = Vec::from_iter((0..).zip(&mut self.sending).filter_map(|(index, slot)| {
+            slot.take_if(|it| it.lane.session == session && is_meant(it)).map(|it| (Some(index), *it))
+        }));
+        let waiting = self.of_sessions.extract_if((session, 0)..=(session, u64::MAX), |(_, serial)| {
+            self.waiting.iter().any(|it| it.get(serial).is_some_and(&is_meant))
+        });
+        for (_, serial) in Vec::from_iter(waiting) {
+            taken.extend(self.waiting.iter_mut().find_map(|it| it.remove(&serial)).map(|it| (None, it)));
+        }
+        taken
+    }
+
     /// Takes one of a session's uploads, with its index if it has begun.
     pub fn take_of(&mut self, session: SessionSlot) -> Option<(Option<u8>, Upload<H>)> {
         let begun = (0..).zip(&mut self.sending).find_map(|(index, slot)| {

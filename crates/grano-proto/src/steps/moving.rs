@@ -53,8 +53,8 @@ impl<H: Host> Link<H> {
         self.sessions.of_peer(peer).filter(|&s| self.sessions[s].following > 0).map(follower).collect()
     }
 
-    /// None of these exports' messages may start any more. Returns false, and writes nothing, while the holder could
-    /// take one that has started for one that has not.
+    /// None of these exports' messages may be starting, or start later. Returns false, and writes nothing, while a reply
+    /// awaits a certificate, since the holder would take its call for one that has not started.
     pub(crate) fn say_moved(
         &mut self,
         session: SessionId,
@@ -64,7 +64,7 @@ impl<H: Host> Link<H> {
         // Other workers may have left word of starts there.
         self.empty_tray();
         let Some(s) = self.sessions.live(session) else { return true };
-        if self.sessions[s].undecided > 0 || self.sessions[s].unsent_replies > 0 || self.uncertified > 0 {
+        if self.uncertified > 0 {
             return false;
         }
         let mut passes = Vec::from_iter(passes.iter().filter_map(|(export, sealed)| {
@@ -105,6 +105,10 @@ impl<H: Host> Link<H> {
     fn interrupt_calls(&mut self, s: SessionSlot, objects: &BTreeSet<ObjectId>) {
         // Some may only have been cleared, and then set aside.
         self.withdraw_clearance();
+        for question in self.drop_replies(s, |object| objects.contains(&object)) {
+            mark("a large reply was interrupted by a move");
+            self.write_failure(self.sessions[s].parties, question, &interrupted(), Urgency::Normal);
+        }
         for question in self.answers.numbers(s, &mut self.sessions) {
             if self.answers.get(question).is_some_and(|it| {
                 matches!(it.progress, Progress::Running(_) | Progress::Cancelled)

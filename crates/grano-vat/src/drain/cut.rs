@@ -1,8 +1,13 @@
 //! The last three steps of a drain: its hold, its cut, and the last saves.
+//!
+//! Calls get 4 s, and the cut interrupts what is left of them. It waits for every one-way message that could not follow,
+//! and for every turn that has begun, by going back to serve. So it costs nobody else a message or a reference.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
+
+use grano_proto::{PeerId, Resource};
 
 use super::steps::{Drain, LONGEST_HOLD, Progress};
 use crate::moving::Parked;
@@ -30,10 +35,15 @@ impl Drain {
         self.next_hold = now + LONGEST_HOLD;
         if (MOMENT..PATIENCE).contains(&held) && !self.scope(state).is_hurried {
             let is_idle = || !self.is_busy(state, PATIENCE, &BTreeSet::new());
-            self.scope(state).is_hurried = self.pauses_followers(state) && is_idle();
+            self.scope(state).is_hurried = self.followed(state).next().is_some() && is_idle();
         }
         self.close_to_senders(state);
         let are_queued = state.park_neighbours(&self.extent, &mut self.parked);
+        let is_late = held >= LONGEST_HOLD;
+        if is_late && self.has_successor {
+            let scope = self.scope(state).clone();
+            state.owe_unfinished(&scope);
+        }
         let mut behind = self.owed(state, u32::MAX);
         let abandoned = self.abandoned.clone().filter(|_| held >= PATIENCE).unwrap_or_default();
         behind.retain(|it| !abandoned.contains(&it.id()));
@@ -41,10 +51,12 @@ impl Drain {
         let is_working = !behind.is_empty()
             || !has_sent_all
             || !are_queued
-            || held < LONGEST_HOLD
-                && (self.is_busy(state, held, &abandoned) || state.wake_unfinished(self.id, &abandoned));
+            || !is_late && self.awaits_calls(state, &abandoned);
         if self.have_all_sends_come(state, is_working) {
-            return self.cut(state);
+            if !self.has_successor || !self.has_starting_turn(state, &abandoned) {
+                return self.cut(state);
+            }
+            self.scope(state).is_still = true;
         }
         // A list that is made as the time runs out still gets its round trip.
         let is_up = held >= if behind.is_empty() { LONGEST_HOLD + PATIENCE } else { LONGEST_HOLD };
@@ -54,9 +66,31 @@ impl Drain {
         is_up && if self.abandoned.is_some() { self.cut(state) } else { self.enter(state, Step::CatchUp) }
     }
 
-    fn pauses_followers(&self, state: &Whole<'_>) -> bool {
-        let mut tenants = state.peers_of(&self.extent).into_iter().filter_map(|it| state.host.live_peer(it));
-        self.has_successor && tenants.any(|it| it.has_followers.load(SeqCst))
+    /// Whether a call is running, has a reply yet to leave, or should start before the cut.
+    fn awaits_calls(&mut self, state: &mut Whole<'_>, abandoned: &BTreeSet<Option<PeerId>>) -> bool {
+        let (now, held) = (state.host.awake, state.host.awake - self.scope(state).since);
+        let is_busy = self.is_busy(state, held, abandoned);
+        // Waking a mailbox sorts all that it has set aside, so one that is working is seldom disturbed.
+        if !is_busy || now >= self.next_waking {
+            self.next_waking = now + MOMENT;
+            if state.wake_unfinished(self.id, abandoned) {
+                return true;
+            }
+        }
+        is_busy || self.followed(state).any(|it| state.accounts.used(it, Resource::ReplyBytes) > 0)
+    }
+
+    /// Such a turn could not be ended, and might save too late.
+    fn has_starting_turn(&self, state: &Whole<'_>, abandoned: &BTreeSet<Option<PeerId>>) -> bool {
+        let mut starting = state.tenants().filter(|it| it.starting > 0).filter_map(|it| it.peer.upgrade());
+        starting.any(|it| self.extent.has(Some(it.id)) && !abandoned.contains(&Some(it.id)))
+    }
+
+    /// Its tenants whose references may follow.
+    fn followed<'a>(&self, state: &'a Whole<'_>) -> impl Iterator<Item = PeerId> + use<'a> {
+        let tenants = if self.has_successor { state.peers_of(&self.extent) } else { Vec::new() };
+        let host = &state.host;
+        tenants.into_iter().filter(|&it| host.live_peer(it).is_some_and(|it| it.has_followers.load(SeqCst)))
     }
 
     pub(super) fn has_errands(&self) -> bool {
@@ -67,12 +101,13 @@ impl Drain {
         // Otherwise a stop has seen to that.
         if !self.vat.has_stopped_work() {
             let (scope, behind) = (self.scope(state).clone(), self.owed(state, u32::MAX));
-            state.strand_unfinished(&scope, &behind);
+            // Only a stop whose grace is over has any. Their holders could not tell what has become of those messages.
+            behind.iter().flat_map(|it| &it.peer).for_each(|peer| peer.is_stranded.store(true, SeqCst));
+            state.interrupt_unfinished(&scope);
             if self.extent.is_stop() {
                 state.tables_mut().for_each(|it| it.count_unstarted_sends(&scope));
             }
         }
-        state.unpark_callers(&mut self.parked);
         match self.extent.tenure() {
             Some(tenure) => tenure.stop_work(),
             None => _ = self.vat.cut(),
@@ -82,7 +117,8 @@ impl Drain {
 
     pub(super) fn commit(&mut self, state: &mut Whole<'_>) -> bool {
         let is_late = state.host.awake - self.scope(state).since >= LONGEST_COMMIT;
-        if self.has_errands() && !is_late {
+        // Each save has a time limit of its own, and no other node may serve while an old method runs.
+        if self.has_errands() && !(is_late && self.extent.is_stop()) {
             self.expect_more_sends();
             return false;
         }

@@ -19,7 +19,7 @@ use crate::cap::Cap;
 use crate::mailbox::{Delivery, Mailbox, Source};
 use crate::owed::Scope;
 use crate::vat::Tables;
-use crate::workers::Mail;
+use crate::workers::{Mail, Whole};
 
 impl Mailbox {
     /// The number of the last held message that this one must follow. With no cut on record, it follows them all.
@@ -103,12 +103,6 @@ impl Tables {
         }
     }
 
-    /// For a hold that is over. If another is under way, that only lets in more.
-    pub(crate) fn end_cuts(&mut self) {
-        self.tenants.iter_mut().flatten().for_each(|tenant| tenant.mailbox.cuts.clear());
-        self.wake_held();
-    }
-
     /// A number that is higher than any worker has given so far.
     #[inline]
     pub(crate) fn number_in_drain(&self) -> Option<u64> {
@@ -145,6 +139,34 @@ impl Tables {
                 host.id,
                 Mail::Given { object: object.id(), number: started.number },
             );
+        }
+    }
+}
+
+impl Whole<'_> {
+    /// For a hold that is over. A tenant that another holds keeps its cuts, or that one would have to finish all it has left.
+    pub(crate) fn end_cuts(&mut self) {
+        let with_cuts = |tables: &Tables| {
+            let tenants = (0..).map(PeerId).zip(&tables.tenants);
+            Vec::from_iter(
+                tenants
+                    .filter(|(_, it)| it.as_ref().is_some_and(|it| !it.mailbox.cuts.is_empty()))
+                    .map(|it| it.0),
+            )
+        };
+        // Only the first worker knows the drains' present steps.
+        let mut freed = Vec::from_iter(self.tables().flat_map(with_cuts));
+        freed.retain(|&it| !self.host.holds(it));
+        for tables in self.tables_mut() {
+            for peer in &freed {
+                tables
+                    .tenants
+                    .get_mut(peer.0 as usize)
+                    .into_iter()
+                    .flatten()
+                    .for_each(|it| it.mailbox.cuts.clear());
+            }
+            tables.wake_held();
         }
     }
 }

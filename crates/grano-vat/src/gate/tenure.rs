@@ -154,6 +154,8 @@ impl Tenure {
 
     pub(crate) fn stop_work(&self) {
         self.has_stopped_work.store(true, SeqCst);
+        notify_all(&self.changed);
+        self.parts().iter().for_each(|part| notify_all(&part.changed));
     }
 
     /// Whether the lease covers `now`.

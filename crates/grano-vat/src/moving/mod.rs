@@ -3,8 +3,9 @@
 //! At the host, `passes` says which can, and gives each holder a pass once the move has made its cut. `order` keeps a
 //! recipient from overtaking his giver. At the holder, `successor` stands in for the import until the pass has been
 //! shown at the next home, and `twins` keeps the order among several imports of one object.
-//! `neighbours` does the same for holders on the host's own node.
+//! `neighbours` does the same for holders on the host's own node, and `methods` ends what is still running.
 
+mod methods;
 mod neighbours;
 mod order;
 mod passes;

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
-use grano_proto::{Following, PeerId, Resource};
+use grano_proto::{Following, PeerId};
 use grano_wire::{Identity, ObjectId, PublicKey};
 use parking_lot::Mutex;
 
@@ -96,12 +96,6 @@ impl Whole<'_> {
         std::sync::atomic::fence(SeqCst);
         parked.is_empty() || vat.neighbours.posting.load(SeqCst) == 0
     }
-
-    /// At the cut. A call that is still running will fail as if its reference had broken, so its host's neighbours
-    /// must not follow.
-    pub(crate) fn unpark_callers(&self, parked: &mut Vec<Parked>) {
-        parked.retain(|it| self.accounts.used(it.host.id, Resource::RunningMethods) == 0);
-    }
 }
 
 impl Parked {
@@ -130,12 +124,22 @@ impl Parked {
         self.host.key
     }
 
+    /// A reference that has ended gets an empty pass, and breaks at once with its own error.
     pub(super) fn with_passes(
         mut self,
         seal: &mut impl FnMut(PublicKey, &Cap) -> Option<Vec<u8>>,
     ) -> Option<Parked> {
         let pass = |it: &Arc<Gated>| it.gap().is_none().then(|| seal(self.holder.key, &it.bare()))?;
-        self.lane.as_mut()?.passes = self.references.iter().map(pass).collect::<Option<_>>()?;
+        let (passes, lane) = (Vec::from_iter(self.references.iter().map(pass)), self.lane.as_mut()?);
+        passes.iter().any(Option::is_some).then_some(())?;
+        for ((pass, reference), resolver) in passes.iter().zip(&self.references).zip(&mut lane.resolvers) {
+            if pass.is_none() {
+                let why =
+                    reference.gap().or_else(|| reference.bare().failure()).unwrap_or_else(grano_proto::moved);
+                std::mem::replace(resolver, Cap::promise().1).resolve(Cap::broken(why));
+            }
+        }
+        lane.passes = passes.into_iter().map(Option::unwrap_or_default).collect();
         Some(self)
     }
 

@@ -2,36 +2,32 @@
 //!
 //! Alice writes to an object, and hands it to Bob. If both their messages were left for the next home, his could get
 //! there first. So a hold finishes all that had come before it, and honours no certificate whose giver has messages
-//! left. An object that has any such message at the cut is *stranded*, and its references break.
+//! left. If a call among those has not started by the cut, it is interrupted. A one-way message puts the cut off.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
 
-use grano_proto::PeerId;
 use grano_proto::rules::Rule;
+use grano_proto::{PeerId, interrupted};
+use grano_wire::ObjectId;
 
 use crate::cap::Cap;
 use crate::cap::object::KEEPSAKES;
-use crate::drain::Behind;
 use crate::mailbox::{Delivery, Mailbox, Source};
-use crate::owed::{Scope, Step};
+use crate::owed::{Reach, Scope, Step};
+use crate::peer::Peer;
+use crate::run::Effect;
 use crate::vat::Tables;
-use crate::workers::Whole;
-
-#[derive(Clone)]
-struct Stranded;
-
-impl Cap {
-    pub(super) fn is_stranded(&self) -> bool {
-        self.keepsake::<Stranded>().is_some()
-            || self.hosted().is_some_and(|(_, it)| it.is_stranded.load(SeqCst))
-    }
-}
+use crate::workers::{Mail, Whole};
 
 impl Scope {
-    /// Whether its cut would strand the object of this message, which is in `mailbox`.
+    /// Whether a recipient could overtake this message, which is in `mailbox`, if it were left for the next home.
     pub(crate) fn must_finish(&self, mailbox: &Mailbox, message: &Delivery) -> bool {
-        let given = mailbox.cuts.get(&message.object().id()).copied().unwrap_or(0);
+        self.is_under_barrier(&mailbox.cuts, message)
+    }
+
+    fn is_under_barrier(&self, cuts: &BTreeMap<ObjectId, u64>, message: &Delivery) -> bool {
+        let given = cuts.get(&message.object().id()).copied().unwrap_or(0);
         message.number <= self.held_from.max(given)
             && Rule::FinishUnderBarrier.holds()
             && self.extent.has(message.object().owner().map(|host| host.id))
@@ -54,7 +50,7 @@ impl Tables {
         self.takers_of(peer).any(|it| it.extent.is_one_tenant())
     }
 
-    fn holds(&self, peer: PeerId) -> bool {
+    pub(crate) fn holds(&self, peer: PeerId) -> bool {
         self.takers_of(peer).any(|it| matches!(it.step, Step::Hold | Step::Cut))
     }
 
@@ -83,13 +79,49 @@ impl Tables {
             && object.follows_as().is_some()
     }
 
+    /// An object has been passed back for this neighbour of its host. Unless he leaves with the host, he will follow it
+    /// from now on, however long the message that brings it has to wait.
+    #[inline]
+    pub(crate) fn note_given_to(&mut self, neighbour: &Peer, object: &Cap) {
+        if let Some((hosted, host)) = object.hosted().filter(|_| !self.drains.is_empty())
+            && self.takers_of(host.id).any(|it| !it.extent.has(Some(neighbour.id)))
+            && object.follows_as().is_some()
+            && Rule::FinishBehindNeighbour.holds()
+            && let Some(number) = self.number_in_drain()
+        {
+            self.tell_holder(hosted.id(), host.id, Mail::Given { object: hosted.id(), number });
+        }
+    }
+
     /// A one-way message that was left for the next home is starting after all, so it is owed like any other.
     #[inline]
     pub(crate) fn owe_after_all(&mut self, message: &mut Delivery) {
         if message.token.is_none() && message.source.duty().stake.is_one_way() {
-            let reach = crate::owed::Reach::of(&message.target);
-            message.token = message.object().owner().map(|host| host.owed.tokens.token(reach, None));
+            message.owe();
         }
+    }
+
+    /// Shows each message that waits for a tenant with followers, and whether the hold must finish it.
+    fn review_unfinished(&mut self, scope: &Scope, mut look: impl FnMut(&mut Delivery, bool)) {
+        for tenant in self.tenants.iter_mut().flatten() {
+            if tenant
+                .peer
+                .upgrade()
+                .is_some_and(|it| it.has_followers.load(SeqCst) && scope.extent.has(Some(it.id)))
+            {
+                let cuts = tenant.mailbox.cuts.clone();
+                tenant.mailbox.for_each_mut(|it| {
+                    let must_finish = scope.is_under_barrier(&cuts, it);
+                    look(it, must_finish)
+                });
+            }
+        }
+    }
+}
+
+impl Delivery {
+    fn owe(&mut self) {
+        self.token = self.object().owner().map(|host| host.owed.tokens.token(Reach::of(&self.target), None));
     }
 }
 
@@ -115,20 +147,48 @@ impl Whole<'_> {
         has_woken
     }
 
-    /// At a cut. Those that are `behind` have one-way messages that have started and will not end.
-    pub(crate) fn strand_unfinished(&self, scope: &Scope, behind: &[Behind]) {
-        behind.iter().flat_map(|it| &it.peer).for_each(|peer| peer.is_stranded.store(true, SeqCst));
-        let has_followers =
-            |it: &&crate::run::Tenant| it.peer.upgrade().is_some_and(|it| it.has_followers.load(SeqCst));
-        for mailbox in self.tenants().filter(has_followers).map(|it| &it.mailbox) {
-            let all = mailbox.startable().chain(&mailbox.aside).chain(mailbox.sidings.messages());
-            let is_local =
-                |it: &Delivery| matches!(it.source, Source::Local { .. }) && scope.extent.ends(&it.target);
-            for message in all.filter(|it| scope.must_finish(mailbox, it) || is_local(it)) {
-                if message.target.follows_as().is_some() && !message.target.is_stranded() {
-                    message.target.keep_until_dropped(Stranded);
+    /// For a hold that has had its time. A one-way message that it must finish is owed, even if a hold had left it.
+    pub(crate) fn owe_unfinished(&mut self, scope: &Scope) {
+        for tables in self.tables_mut().filter(|_| Rule::OweUnfinished.holds()) {
+            tables.open_mail();
+            tables.review_unfinished(scope, |message, must_finish| {
+                let is_from_afar = matches!(message.source, Source::Remote(..));
+                if must_finish
+                    && is_from_afar
+                    && message.token.is_none()
+                    && message.source.duty().stake.is_for_one_way()
+                {
+                    message.owe();
                 }
+            });
+        }
+    }
+
+    /// At a cut. Fails the waiting calls that may not be sent again, on references that follow.
+    ///
+    /// They stay in their mailboxes, where nothing starts any more.
+    pub(crate) fn interrupt_unfinished(&mut self, scope: &Scope) {
+        let (mut far, mut near) = (Vec::new(), Vec::new());
+        for tables in self.tables_mut() {
+            tables.review_unfinished(scope, |message, must_finish| match &mut message.source {
+                Source::Remote(_, receipt) if must_finish && receipt.is_call => {
+                    far.push((message.target.clone(), receipt.session, receipt.number));
+                }
+                Source::Local { responder, .. }
+                    if responder.wants_reply()
+                        && message.target.as_held().is_some_and(|it| it.successor().is_some()) =>
+                {
+                    near.push(std::mem::take(responder));
+                }
+                _ => {}
+            });
+        }
+        for (target, session, question) in far {
+            if self.host.leaves_for_successor(&target) {
+                self.answer(session, question, Err(interrupted()));
             }
         }
+        near.into_iter()
+            .for_each(|caller| self.host.push(Effect::Complete(caller, Err(interrupted()), None)));
     }
 }

@@ -151,7 +151,7 @@ impl Cap {
     pub fn way<G>(&self, mut name: impl FnMut(&Gates) -> Result<G>) -> Option<Way<G>> {
         let host = self.hosted()?.1;
         self.lasting_name()
-            .filter(|_| self.gates().failure(host.vat.now()).is_none() && !self.is_stranded())?;
+            .filter(|_| self.gates().failure(host.vat.now()).is_none() && !host.is_stranded.load(SeqCst))?;
         let (mut crossed, mut past) = (Vec::new(), self.past());
         while let Past::Recorded(record) = past {
             let Place::Here { peer, by, through, .. } = &record.place else { return None };
@@ -215,7 +215,7 @@ impl Holders {
         self.left.is_empty() && self.neighbours.is_empty()
     }
 
-    /// Sends each her passes, and where to show them. One whose last replies have yet to leave stays.
+    /// Sends each her passes, and where to show them. One whose last reply awaits a certificate stays.
     pub fn tell(&mut self, address: &[u8]) {
         self.left.retain(|it| !self.host.vat.lock().say_moved(it, address));
         self.neighbours.sort_by_key(|it| it.holder.id);

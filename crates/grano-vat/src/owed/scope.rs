@@ -103,6 +103,8 @@ pub(crate) struct Scope {
     pub grace: Duration,
     /// Another node is to serve its tenants, so references can follow them.
     pub has_successor: bool,
+    /// Its hold has had its time, and starts nothing while the last turns end.
+    pub is_still: bool,
     /// The number of the last message that was queued before its hold.
     pub held_from: u64,
     /// Its hold has finished what was running, and keeps references that follow waiting only for newcomers and messages

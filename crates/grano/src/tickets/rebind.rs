@@ -18,6 +18,8 @@ use crate::Peer;
 
 /// For how long a holder's messages wait for a node that serves their host.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// For how long after its cut a pass is honoured.
+pub(crate) const HONOURED_FOR: Duration = Duration::from_secs(600);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// A node's turns for the references on which no message waits. Each has its next home load an object.
@@ -37,6 +39,9 @@ struct Rebinding {
     succession: Option<Shared<BoxFuture<'static, ()>>>,
     /// What takes passes at the node that serves the host.
     binder: Mutex<Option<Cap>>,
+    began: Time,
+    /// Since when no lane has found a node that serves it, unless the last has.
+    unserved_since: Mutex<Option<Time>>,
 }
 
 /// What Moved says: the host's address, and the node that is handing its ledger over, unless it moves alone.
@@ -48,7 +53,10 @@ pub(super) fn follow(holder: Arc<grano_vat::Peer>, host: PublicKey, address: &[u
     let (routes, host) = (Routes::of(holder.vat()), Ticket::at(address, host, Secret([0; 32])));
     let peer = Peer::from_raw(holder.clone());
     let succession = leaving.map(|leaving| routes.succession(&peer, &host, leaving));
-    let rebinding = Arc::new(Rebinding { holder: peer, host, routes, succession, binder: Mutex::default() });
+    let (binder, began) = (Mutex::default(), holder.vat().now());
+    let unserved_since = Mutex::new(Some(began));
+    let rebinding =
+        Arc::new(Rebinding { holder: peer, host, routes, succession, binder, began, unserved_since });
     for lane in lanes {
         holder.spawn(rebinding.clone().rebind(lane)).detach();
     }
@@ -56,7 +64,6 @@ pub(super) fn follow(holder: Arc<grano_vat::Peer>, host: PublicKey, address: &[u
 
 impl Rebinding {
     async fn rebind(self: Arc<Self>, lane: MovedLane) {
-        let end = self.holder.raw().vat().now() + PATIENCE;
         if let Some(succession) = self.succession.clone() {
             succession.await;
         }
@@ -66,29 +73,43 @@ impl Rebinding {
             turn = self.routes.background.0.acquire() => turn.ok(),
         };
         if !lane.is_forgotten() {
-            let targets = self.show(&lane, end).await;
+            let targets = self.show(&lane).await;
             let broken = |error| vec![Cap::broken(as_break(error)); lane.passes.len()];
             let targets = targets.unwrap_or_else(broken);
             lane.resolve(targets);
         }
     }
 
-    async fn show(&self, lane: &MovedLane, end: Time) -> Result<Vec<Cap>> {
+    fn now(&self) -> Time {
+        self.holder.raw().vat().now()
+    }
+
+    async fn show(&self, lane: &MovedLane) -> Result<Vec<Cap>> {
         let call = request(BIND, &Vec::from_iter(lane.passes.iter().map(Vec::as_slice)));
         loop {
             let binder =
                 self.binder.lock().get_or_insert_with(|| self.holder.ask_host(&self.host, BINDER)).clone();
             let shown = async { binder.settled().await?.call(call.clone()).await };
-            let error = match shown.await {
+            let (asked, outcome) = (self.now(), shown.await);
+            let is_busy = outcome.as_ref().is_err_and(|it| it.kind() == ErrorKind::Overloaded);
+            if outcome.is_ok() || is_busy {
+                *self.unserved_since.lock() = None;
+            }
+            let error = match outcome {
                 Ok(Payload { caps, .. }) => {
                     return Ok(caps.into_iter().map(|it| checked(it, lane)).collect());
                 }
+                Err(error) if !is_busy && !is_unserved(&error) => return Err(error),
                 Err(error) => error,
             };
-            let is_busy = error.kind() == ErrorKind::Overloaded;
-            // A search that has given no binder has had its own time.
-            let end = if binder.identity().is_some() { end + PATIENCE } else { end };
-            if self.holder.raw().vat().now() >= end || !is_busy && !is_unserved(&error) {
+            let end = if is_busy {
+                self.began + HONOURED_FOR
+            } else {
+                let end = *self.unserved_since.lock().get_or_insert(asked) + PATIENCE;
+                // A search that has given no binder has had its own time.
+                if binder.identity().is_some() { end + PATIENCE } else { end }
+            };
+            if self.now() >= end {
                 return Err(error);
             } else if !is_busy || binder.failure().is_some() {
                 self.binder.lock().take_if(|it| it.address() == binder.address());

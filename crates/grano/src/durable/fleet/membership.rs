@@ -83,7 +83,8 @@ impl Services {
 pub(super) async fn keep_for(groups: &Groups, home: Contact) -> Result<()> {
     let (services, term) = (&groups.own.services, groups.own.leased());
     let retiring = || Error::failed(format!("node {} is retiring, and keeps no more ledgers", services.key));
-    let _not_retiring = term.as_ref().map(|term| term.may_add_peer().map_err(|_| retiring())).transpose()?;
+    let _not_retiring =
+        term.as_ref().map(|term| term.put_off_retiring().map_err(|_| retiring())).transpose()?;
     if groups.own.has_retired()? {
         return Err(retiring());
     }

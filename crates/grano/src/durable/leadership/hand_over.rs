@@ -59,17 +59,25 @@ async fn finish_work(group: &Group, term: &LeaderTerm, notice: &mut Notice, why:
         }
         notice.given().await;
         tracing::info!(home = %group.home, "this node is trying to pass a ledger on");
-        let tenants: Vec<_> = group.peers().iter().map(|peer| peer.raw().clone()).collect();
+        let is_drain = ledger.is_draining();
+        let is_undone = || is_drain && !ledger.is_draining();
+        let fixed = term.fix_tenants().await;
+        let peers = group.peers();
+        let tenants: Vec<_> = peers.iter().map(|peer| peer.raw().clone()).collect();
         let mut drain = group.services.core.begin_move(term.tenure.clone(), &tenants);
         earlier.take().inspect(|earlier| drain.follow(earlier));
-        let is_drain = ledger.is_draining();
-        match finish(&mut drain, |drain| is_drain && !ledger.is_draining() && !drain.has_cut()).await {
+        let progress = match is_undone() {
+            true => Progress::Working,
+            false => finish(&mut drain, |drain| is_undone() && !drain.has_cut()).await,
+        };
+        match progress {
             Progress::Done => {
+                fixed.into_iter().for_each(|it| term.keep_tenants_fixed(it));
                 // A keeper's peers end with its term. A home's stay.
                 if !group.is_own() {
                     join_all(tenants.iter().map(|peer| peer.recall_far_calls())).await;
                 }
-                return send_off(term, &group.peers(), &mut drain).await;
+                return send_off(term, &peers, &mut drain).await;
             }
             Progress::GaveUp => {
                 *why.lock() = Some(give_up(group, &mut drain)).filter(|_| !group.is_own());

@@ -15,6 +15,7 @@ use super::copying::Watch;
 use super::lines::{covers_copy, descends};
 use super::neighbours::Mentions;
 use super::passes::send_off;
+use super::roster::Change;
 use super::rows::{Away, Gone, Tail};
 use super::{Attempt, Offer, Step};
 use crate::Peer;
@@ -48,6 +49,7 @@ pub(super) struct Departure {
     pub mentions: Arc<Mutex<Mentions>>,
     /// Its peer, once that forwards no more of its neighbours' calls.
     recalled: OnceLock<Arc<grano_vat::Peer>>,
+    change: OnceLock<Change>,
 }
 
 impl Durable {
@@ -76,8 +78,8 @@ pub(in crate::durable) async fn move_tenant(
     let watch = own.tenancy.clone().and_then(|tenancy| term.moves.watch(tenancy));
     let watch = watch.ok_or_else(|| invalid(format!("peer {name:?} is being moved already")))?;
     let mentions = Arc::new(Mutex::new(Mentions::new(tenant.space)));
-    let departure =
-        Arc::new(Departure { groups, to, tenant, term, own, watch, mentions, recalled: OnceLock::new() });
+    let (recalled, change) = Default::default();
+    let departure = Arc::new(Departure { groups, to, tenant, term, own, watch, mentions, recalled, change });
     let outcome = departure.clone().run().await;
     if let Some(peer) = departure.recalled.get().filter(|_| outcome.is_err()) {
         peer.resume_far_calls();
@@ -95,6 +97,7 @@ impl Departure {
         };
         let preparing = async {
             self.copy(attempt).await?;
+            let _ = self.change.set(self.term.begin_change_of_tenants()?);
             // No removal comes between the cut and the decision.
             let name = group.names.lock(name.clone()).await;
             self.finish_copy(attempt).await.map(|(cut_at, away)| (name, cut_at, away))

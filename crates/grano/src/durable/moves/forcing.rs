@@ -51,6 +51,7 @@ async fn force(groups: Arc<Groups>, term: Arc<LeaderTerm>, key: Vec<u8>) -> Resu
             format!("{why}, so the copy here has been dropped")
         }
         None => {
+            let _arrival = term.begin_arrival()?;
             let known = traces.values().map(|it| it.moves).fold(copy.tail.arrival.moves, u64::max);
             copy.tail.arrival.moves = moves_after_restore(known);
             return tried.settle_in(own, &term, attempt, copy.tail).await.map(|_| true);

@@ -24,6 +24,7 @@ pub(in crate::durable) mod passes;
 mod rehearsal;
 mod restoring;
 mod roll_call;
+mod roster;
 mod rows;
 mod sightings;
 #[cfg(test)]
@@ -77,12 +78,18 @@ pub(super) struct Moves {
     pub newly_removed: Mutex<Vec<PublicKey>>,
     /// Held while the ledger's node retires.
     pub retiring: AsyncRwLock<()>,
+    roster: roster::Roster,
     pub claims: super::fleet::placement::Claims,
 }
 
 impl LeaderTerm {
     /// Keep the result until the peer is in the ledger.
     pub fn may_add_peer(&self) -> Result<impl Send + '_> {
+        Ok((self.put_off_retiring()?, self.begin_change_of_tenants()?))
+    }
+
+    /// Fails if the node is retiring. It does not begin to until the result is dropped.
+    pub fn put_off_retiring(&self) -> Result<impl Send + '_> {
         let retiring = |_| Error::failed("the node is retiring, and takes no more peers");
         let not_retiring = self.moves.retiring.try_read().map_err(retiring)?;
         if self.read::<()>(rows::RETIRED)?.is_some() {

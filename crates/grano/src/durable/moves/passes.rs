@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
@@ -25,14 +25,9 @@ use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::objects::serving;
 use crate::durable::records::{self, ObjectName};
-use crate::tickets::rebind::Forwarding;
+use crate::tickets::rebind::{Forwarding, HONOURED_FOR};
 use crate::tickets::requests::BIND;
 use crate::wait::until;
-
-const HONOURED_FOR: Duration = Duration::from_secs(600);
-/// How long the hand-over waits for the record to commit, and then for holders' last replies to leave.
-const FOR_RECORD: Duration = Duration::from_secs(4);
-const FOR_REPLIES: Duration = Duration::from_secs(1);
 
 /// A tenant's, in one term.
 #[derive(Default)]
@@ -98,8 +93,20 @@ fn refused() -> Error {
     Error::refused("its pass has been used, has expired, is another's, or has not outlasted a crash")
 }
 
-/// Once `drain` is done: gives the holders of these tenants' objects their passes. Those who get none have a break.
+/// Once `drain` is done: drops these tenants' restored objects, and gives the holders of their objects their passes.
+/// Those who get none have a break.
 pub(in crate::durable) async fn send_off(term: &LeaderTerm, tenants: &[Peer], drain: &mut Drain) {
+    join_all(tenants.iter().filter_map(Tenant::find).map(async |tenant| {
+        let services = tenant.services();
+        // An open waits as long for the last instance on its own node.
+        if timeout(services.kinds.restore_timeout, services.drop_restored(tenant.key)).await.is_err() {
+            tracing::error!(
+                peer = tenant.name,
+                "the peer is leaving, though a restored object's `Drop` has not returned"
+            );
+        }
+    }))
+    .await;
     let (Some(all), mut parked) = (drain.let_follow(), HashMap::<_, Vec<_>>::new()) else { return };
     let is_alone = drain.is_of_one_tenant();
     all.into_iter().for_each(|it| parked.entry(it.host()).or_default().push(it));
@@ -116,19 +123,17 @@ pub(in crate::durable) async fn send_off(term: &LeaderTerm, tenants: &[Peer], dr
 /// The old home.
 impl Tenant {
     async fn send_off(&self, term: &LeaderTerm, parked: Vec<Parked>, is_alone: bool) -> Result<()> {
-        let (term, late) = (self.term_in(term)?, || Error::failed("the ledger did not answer in time"));
-        let mut holders = timeout(FOR_RECORD, self.record_cut(&term, parked)).await.map_err(|_| late())??;
+        let term = self.term_in(term)?;
+        let mut holders = self.services().patiently(self.record_cut(&term, parked)).await?;
         if !holders.is_empty() {
             let forwarding: Forwarding =
                 (self.services().address(&term)?, (!is_alone).then_some(self.services().key));
             let address = records::to_bytes(&forwarding);
-            let telling = until(|| {
+            until(|| {
                 holders.tell(&address);
-                holders.is_empty()
-            });
-            timeout(FOR_REPLIES, telling)
-                .await
-                .map_err(|_| Error::failed("a holder's replies are slow to leave"))?;
+                holders.is_empty() || term.is_ended()
+            })
+            .await;
         }
         Ok(())
     }
@@ -206,7 +211,10 @@ impl Tenant {
             let (tenant, term) = (tenant.clone(), term.clone());
             async move { drop(tenant.take_book(&term, &term.memory(tenant.space).passes).await) }
         });
-        let bind = move |call| tenant.clone().bind(term.clone(), turn::calling_peer(), call).boxed();
+        let bind = move |call| {
+            let holder = turn::calling_peer().or_else(|| turn::is_from_own_peer().then_some(tenant.key));
+            tenant.clone().bind(term.clone(), holder, call).boxed()
+        };
         self.peer()?.raw().host(Box::new(OneMethod(BIND, bind))).through(&gate)
     }
 
@@ -239,14 +247,22 @@ impl Tenant {
         let (passes, holder) = arguments.and_then(Result::ok).zip(holder).ok_or_else(refused)?;
         let mut opened = Vec::new();
         for pass in passes {
+            // It stands for a reference that has ended.
+            if pass.is_empty() {
+                opened.push(None);
+                continue;
+            }
             let mut pass: Pass = postcard::from_bytes(pass).map_err(|_| refused())?;
             let contents =
                 cipher(self.peer()?.raw(), &pass.cut).open(nonce(pass.serial), &holder.0, &mut pass.sealed);
-            opened.push((pass.cut, pass.serial, records::from_bytes(contents.ok_or_else(refused)?)?));
+            opened.push(Some((pass.cut, pass.serial, records::from_bytes(contents.ok_or_else(refused)?)?)));
         }
         let (mut found, memory) = (Vec::new(), term.memory(self.space));
-        for (cut, serial, contents) in opened {
-            found.push((cut, serial, self.reference_for(&term, contents).await));
+        for pass in opened {
+            found.push(match pass {
+                Some((cut, serial, contents)) => Ok((cut, serial, self.reference_for(&term, contents).await)),
+                None => Err(refused()),
+            });
         }
         let mut book = self.take_book(&term, &memory.passes).await?;
         // Without the lease, even a refusal may be out of date.
@@ -259,7 +275,8 @@ impl Tenant {
             (std::mem::replace(byte, *byte | bit) & bit == 0 || !Rule::PassWorksOnce.holds()).then_some(())
         };
         let mut reference = |(cut, serial, found)| spend(cut, serial).ok_or_else(refused).and(found);
-        let caps = found.into_iter().map(|it| reference(it).unwrap_or_else(Cap::broken)).collect();
+        let caps =
+            found.into_iter().map(|it| it.and_then(&mut reference).unwrap_or_else(Cap::broken)).collect();
         Ok(Payload { caps, ..crate::data::encode(&())? })
     }
 

@@ -209,6 +209,10 @@ impl Tenant {
             return Err(late());
         }
         self.await_last_instance(term, name).await?;
+        // The next home may be about to make its own.
+        if term.tenure.has_stopped_work() {
+            return Err(moved());
+        }
 
         let (peer, key) = (self.peer()?, name.key.clone());
         // In a task of its own, so that the limit holds even if it blocks its thread.
@@ -231,7 +235,7 @@ impl Tenant {
         let (object, mut footing) = restored.map_err(|error| not_restored(name, &error))?;
         self.add_held(&mut footing, term, &object);
         footing.record(term, self.space, name)?;
-        services.instances.enrol(term, self.space, name, &object, Maker::Node);
+        services.instances.enrol(term, self.space, name, &object, Maker::Restore);
         let imports = object.imports_held().into_iter().filter(|(_, is_broken)| !is_broken);
         let origin = Origin::Restorable(imports.map(|(identity, _)| identity).collect());
         let loaded = fill(&mut slot, name, &object, vec![gate], origin);
@@ -325,7 +329,7 @@ impl Tenant {
     /// Puts a saved object in its slot, and returns it without its gate.
     pub fn settle_in(&self, slot: &mut Slot, name: &ObjectName, resident: Resident) -> Cap {
         let Resident { object, outbox, warmth, visitors } = resident;
-        self.services().instances.enrol(&outbox.term, self.space, name, &object, Maker::Node);
+        self.services().instances.enrol(&outbox.term, self.space, name, &object, Maker::Ledger);
         fill(slot, name, &object, vec![outbox.gate.clone()], Origin::Saved(outbox, warmth, visitors));
         self.let_follow(name, &object);
         object

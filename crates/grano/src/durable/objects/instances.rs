@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_vat::{Cap, Gate, Pause, Result, Tenure, WeakCap};
+use grano_vat::{Cap, Gate, Pause, PublicKey, Result, Tenure, WeakCap};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -21,14 +21,17 @@ use crate::durable::{Services, within};
 const FOR_METHODS: Duration = Duration::from_secs(5);
 const REVIEW: Duration = Duration::from_millis(1);
 
-/// A hash of a peer's space and a name. Every loaded or minted object has a row, so the name itself is not kept.
-type Key = [u8; 24];
+/// Hashes of a peer's space, and of a name in it. Every loaded or minted object has a row, so neither itself is kept.
+type Key = ([u8; 8], [u8; 16]);
 /// With an instance's serial.
 type Row = (Key, u64);
 
+fn hash<const BYTES: usize>(bytes: &[u8]) -> [u8; BYTES] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")
+}
+
 fn key(space: Space, name: &ObjectName) -> Key {
-    let hash = blake3::hash(&space.object(name));
-    std::array::from_fn(|at| hash.as_bytes()[at])
+    (hash(space.all()), hash(&space.object(name)))
 }
 
 /// The instances of saved and restored objects whose `Drop` has not returned.
@@ -98,8 +101,10 @@ struct Instance {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(in crate::durable) enum Maker {
-    /// Every reference to it has broken by the time that its name needs another instance.
-    Node,
+    /// It was loaded. Every reference to it has broken by the time that its name needs another instance.
+    Ledger,
+    /// The same for one that was restored, whose state lives outside the ledger.
+    Restore,
     /// It was minted in hand, and the program may go on using it until its tenant has been away, or for good once
     /// another peer has it.
     Program,
@@ -166,12 +171,37 @@ impl Services {
             match instance.object.upgrade() {
                 None => self.instances.named.until_dropped(row).await,
                 // Whoever keeps a broken reference must not keep the state, to be dropped at any time.
-                Some(object) if instance.maker == Maker::Node || has_left => {
+                Some(object) if instance.maker != Maker::Program || has_left => {
                     // A call that is deleting its facet's object needs some time to answer after that has returned.
                     let for_readers = if has_left { FOR_METHODS } else { 2 * FOR_METHODS };
                     self.drop_once_idle(&object, instance.maker, row, for_readers).await?;
                 }
                 Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// After a move's cut: drops a tenant's restored instances, whose `Drop` may write what the next home will read.
+    pub(in crate::durable) async fn drop_restored(&self, tenant: PublicKey) -> Result<()> {
+        let (space, register) = (hash(Space::of(&tenant).all()), &self.instances.named);
+        let all = ((space, [0; 16]), 0)..=((space, [u8::MAX; 16]), u64::MAX);
+        let restored =
+            |(row, it): (&Row, &Instance)| (it.maker == Maker::Restore).then(|| (*row, it.object.clone()));
+        let mut left = Vec::from_iter(register.rows.lock().range(all).filter_map(restored));
+        while !left.is_empty() {
+            let register = register.clone();
+            let is_dropped = move |(row, object): &(Row, WeakCap)| match object.upgrade() {
+                // A restore function may have returned a neighbour's object.
+                Some(object) => {
+                    object.local_peer().is_none_or(|it| it.key() != tenant)
+                        || object.pause().is_none_or(|it| it.empty())
+                }
+                None => !register.rows.lock().contains_key(row),
+            };
+            left = self.blocking(move || Ok(left.into_iter().filter(|it| !is_dropped(it)).collect())).await?;
+            if !left.is_empty() {
+                within(&self.runtime, REVIEW, pending::<()>()).await;
             }
         }
         Ok(())

@@ -53,6 +53,8 @@ struct State {
     flushing: bool,
     /// Present while there are steps to take, for a shutdown and for a move.
     errand: Option<[Errand; 2]>,
+    /// A step that began before any cut is running, so its save will be waited for.
+    is_awaited: bool,
     /// Writes that wait for room in the ledger, and where each one's commit is awaited.
     waiting: VecDeque<(Write, oneshot::Sender<Commit>)>,
     admitting: bool,
@@ -235,8 +237,7 @@ impl Outbox {
         }
         let mut state = self.lock_for_work();
         // The node would no longer wait for the commit, and so could keep the change and drop its messages.
-        let is_too_late = self.peer.raw().vat().has_stopped_work() || self.term.tenure.has_stopped_work();
-        match if is_too_late {
+        match if !state.is_awaited && self.has_stopped_work() {
             Err(Error::failed("the node is stopping, or the peer is moving"))
         } else {
             changes
@@ -252,6 +253,19 @@ impl Outbox {
             }
             Err(error) => state.steps.push_back(Step::Wait(self.refuse(undone(&error)))),
         }
+    }
+
+    fn has_stopped_work(&self) -> bool {
+        self.peer.raw().vat().has_stopped_work() || self.term.tenure.has_stopped_work()
+    }
+
+    /// For a step between turns, which a cut cannot see. Keep the result until it is saved. `None` after a cut.
+    pub fn begin_step(&self) -> Option<impl Drop + '_> {
+        let errands = [self.peer.raw().vat().errand(), self.term.tenure.errand()];
+        (!self.has_stopped_work()).then(|| {
+            self.state.lock().is_awaited = true;
+            scopeguard::guard(errands, |_| self.state.lock().is_awaited = false)
+        })
     }
 
     fn lock_for_work(&self) -> MutexGuard<'_, State> {

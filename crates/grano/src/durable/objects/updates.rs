@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use grano_vat::{Call, Cap, Error, Payload, Reply, Responder, Result, Servant, turn};
 
 use crate::This;
@@ -57,6 +57,8 @@ struct Steps {
 
 enum Progress<'a, O> {
     AwaitsRollback(Step<'a, O>),
+    /// A stop or a move has made its cut, and would not wait for a save.
+    TooLate,
     /// With what completes once all that it saw or did is saved, unless that is so already.
     Ran(Outcome, Option<Reply>),
 }
@@ -73,6 +75,10 @@ impl<O: Stored> State<O> for Steps {
                         step = again;
                         rollback_ends.await;
                         continue;
+                    }
+                    Progress::TooLate => {
+                        OptionFuture::from(self.order.outbox.end()).await;
+                        return Err(Error::failed("the node is stopping, or the peer is moving"));
                     }
                 };
                 return if let Some(saved) = saved { saved.await.map(drop) } else { Ok(()) };
@@ -99,6 +105,10 @@ impl Steps {
         }
         let saved = servant.and_then(|it| (it as &mut dyn Any).downcast_mut::<Saved<O>>());
         let saved = saved.ok_or_else(|| Error::failed("the object was unloaded"))?;
+        let awaited = outbox.begin_step();
+        if awaited.is_none() && matches!(step, Step::Update(_)) {
+            return Ok(Progress::TooLate);
+        }
         // What the method has sent so far must not be passed by what the step sends.
         turn.send(Parcel::new(turn::take_output(), None));
 

@@ -119,7 +119,12 @@ enum Hindrance {
 
 impl Ring {
     /// Has `caller` keep the next hold open to its end. Alice writes one way from its first second on.
-    async fn outlast_hold(&self, change: Change, hindrance: Hindrance, [caller, alice]: [&Peer; 2]) -> Result<()> {
+    async fn outlast_hold(
+        &self,
+        change: Change,
+        hindrance: Hindrance,
+        [caller, alice]: [&Peer; 2],
+    ) -> Result<()> {
         let (callers, diary) = (self.open(caller, "diary").await?, self.open(alice, "diary").await?);
         let dave = self.node(0).peer("dave").await?;
         self.slow_disks();

@@ -28,7 +28,7 @@ async fn a_message_that_a_later_one_to_another_object_has_passed_is_sent_again()
 
 #[tokio::test(start_paused = true)]
 pub(super) async fn a_recipient_does_not_overtake_a_write_that_was_queued_when_he_redeemed() -> Result<()> {
-    // In the second the hold runs out first, so neither may follow.
+    // In the second the hold runs out first, so both calls are interrupted.
     for (stall, expected) in [(2_000, &["alice", "bob"][..]), (30_000, &[])] {
         let it = Ring::start().await?;
         let diary = it.open(&it.alice, "diary").await?;

@@ -6,7 +6,14 @@ use super::*;
 
 type Test = fn() -> Result<()>;
 
-const TESTS: [(Rule, Test); 6] = [
+const TESTS: [(Rule, Test); 10] = [
+    (
+        Rule::FinishBehindNeighbour,
+        cutting::a_neighbour_who_is_handed_the_object_during_the_hold_does_not_overtake,
+    ),
+    (Rule::OweUnfinished, cutting::a_message_that_an_earlier_hold_has_left_is_not_overtaken),
+    (Rule::EndMethodsAtCut, cutting::an_old_instance_overwrites_nothing_that_the_next_has_confirmed),
+    (Rule::FixedTenants, latecomers::a_drain_takes_no_new_tenant_until_it_is_called_off),
     (Rule::FinishUnderBarrier, order::a_recipient_does_not_overtake_a_write_that_was_queued_when_he_redeemed),
     (
         Rule::RefuseLateHandOff,

@@ -15,7 +15,8 @@ async fn a_neighbours_reference_follows_though_his_other_one_has_ended() -> Resu
             sleep(SECOND / 2).await;
             carol.revoke(grant.id()).await
         };
-        let accepted = sending(&diary, async { _ = tokio::try_join!(it.leave(change), revoking).unwrap() }).await;
+        let accepted =
+            sending(&diary, async { _ = tokio::try_join!(it.leave(change), revoking).unwrap() }).await;
         assert_eq!(diary.lines().await.map(|it| numbers_of(&it, "alice")), Ok(accepted), "{change:?}");
         assert_eq!(revoked.lines().await.unwrap_err().kind(), ErrorKind::Revoked, "{change:?}");
     }
@@ -46,7 +47,7 @@ async fn it_follows_though_the_ledger_takes_seconds_to_record_its_pass() -> Resu
     let stalling = async {
         sleep(SECOND / 2).await;
         (0..3).for_each(|index| it.network.set_sync_time(it.node(index), 5 * SECOND));
-        sleep(2 * SECOND).await;
+        sleep(5 * SECOND).await;
         it.slow_disks();
         sleep(10 * SECOND).await;
     };
