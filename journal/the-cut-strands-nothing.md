@@ -1,0 +1,35 @@
+# The cut strands nothing
+
+## The problem
+
+A hold lets references that follow go on taking one-way messages, and leaves those for the next home. That is a promise of a pass. But the cut could still deny passes for five reasons: a backlog, a running call, a late save, an unsent reply, and a second move.
+Each turned one holder's slow call into seconds of other holders' lost messages, with no fault (4.906, and 4.920 to 4.924). Running methods also outlived the cut, beside the next home's instance (4.926).
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Mend each of the five | Each earlier mend here had made the next bug. |
+| Go back to serving whenever a pass would be denied | One long poll would then prevent every move. |
+| Refuse one-way messages during the hold | It gives up what following is for. |
+| Let a backlog of calls follow too | A recipient could overtake them at the next home. The host remembers only its last 1,024 hand-offs, so it cannot tell when that is safe. |
+
+## The rule
+
+**Calls can be told, and one-way messages cannot.** So the cut interrupts every call that is running, has an unsent reply, or could be overtaken, and goes back for any such one-way message. After that no reason is left to deny a pass, except at a stop whose grace is over.
+
+A turn cannot be interrupted, so a hold that has had its 4 s starts nothing more, and cuts once the last turn has ended. It goes back if that takes over a second.
+
+## Which methods end
+
+Only those of saved and restored objects, which the next home brings back. A first design dropped every method whose reference the cut ends. But an object that was only fetched through a share stays in service at its home, and would be left with half a change.
+
+A method listens for its own term's cut or end. Waking every task of the node, as the drop of outdated readers does, would miss a method that is just about to wait, and costs each tenant's move as much as the node is large.
+It holds an errand, like a save, so the hand-over waits until it has been dropped. That wait has no timer.
+
+The caller's answer is kept back when the method is dropped. If her reference follows she is told `Interrupted` at once. Otherwise she hears of the break when it comes, as she did before.
+
+## What the note on the design had missed
+
+- A restored object's `Drop` can write too, and ran whenever its last reference went. A move now drops those objects before it hands over.
+- With no wait for replies, any reply of over a chunk would have been interrupted. So an unsent reply keeps the hold open, as a running call does.
