@@ -84,6 +84,11 @@ impl Unforwarded {
         self
     }
 
+    /// Whether its target's host is leaving, and waits for it.
+    pub fn is_counted(&self) -> bool {
+        self.0.unsent.is_some()
+    }
+
     /// For a message that is being queued for a local object.
     #[inline]
     pub fn of(target: &Cap, sender: Option<&Arc<Session>>, stake: Stake) -> Option<Unforwarded> {
