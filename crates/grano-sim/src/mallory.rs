@@ -295,8 +295,7 @@ impl Mallory {
             9 => Frame::Backlog { session, object, change: rng.i64(..) >> rng.u32(..64) },
             10 => Frame::Behind {
                 session,
-                object: rng.bool().then_some(object),
-                is_fed: true,
+                is_fed: rng.bool(),
                 spares_followers: false,
             },
             11 => Frame::Chunk { upload: rng.u8(..4), first: rng.bool(), bytes },

@@ -1,20 +1,15 @@
 //! Where a stop or a move, at either end of a link, wants no new one-way messages.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use grano_wire::{ObjectId, Time};
+use grano_wire::Time;
 
 use crate::effort::Sorted;
-use crate::ids::{Lane, SessionSlot};
+use crate::ids::SessionSlot;
 
 /// How long a warning stands. It only helps a drain to end: no cut relies on one.
 const STANDS: Duration = Duration::from_millis(200);
-/// How long it is kept in mind that an object is behind one of this node's gates. A move asks after a second.
-const KNOWN: Duration = Duration::from_secs(3);
-/// A host can make up any number of objects.
-const MOST_KNOWN: usize = 4096;
 /// More messages from promises than this show a stream.
 const STRAGGLERS: u32 = 8;
 
@@ -35,30 +30,18 @@ impl Warning {
     }
 }
 
-struct Gated {
-    is_refused: bool,
-    until: Time,
-}
-
 #[derive(Default)]
 pub struct Warnings {
     sessions: Sorted<SessionSlot, Warning>,
-    /// Lanes that their host has said are behind one of our gates.
-    gated: Sorted<Lane, Gated>,
-    /// What we have told the other side since the last tick.
-    pub given: BTreeSet<(SessionSlot, Option<ObjectId>)>,
-}
-
-fn lanes_of(session: SessionSlot) -> RangeInclusive<Lane> {
-    Lane { session, object: ObjectId(0) }..=Lane { session, object: ObjectId(u64::MAX) }
+    /// The sessions in which we have warned the other side since the last tick.
+    pub given: BTreeSet<SessionSlot>,
 }
 
 impl Warnings {
     #[inline]
-    pub fn refuses(&self, lane: Lane, follows: impl Fn() -> bool) -> bool {
+    pub fn refuses(&self, session: SessionSlot, follows: impl Fn() -> bool) -> bool {
         !self.sessions.is_empty()
-            && self.sessions.get(&lane.session).is_some_and(|it| !(it.spares_followers && follows()))
-            || !self.gated.is_empty() && self.gated.get(&lane).is_some_and(|it| it.is_refused)
+            && self.sessions.get(&session).is_some_and(|it| !(it.spares_followers && follows()))
     }
 
     pub fn warn(&mut self, session: SessionSlot, now: Time, spares_followers: bool) -> &mut Warning {
@@ -73,19 +56,6 @@ impl Warnings {
         warning
     }
 
-    pub fn note_gated(&mut self, lane: Lane, now: Time) {
-        if self.gated.len() < MOST_KNOWN {
-            self.gated.entry(lane).or_insert(Gated { is_refused: false, until: now + KNOWN });
-        }
-    }
-
-    /// Like [`Self::warn`], but only for the lanes that are known to be behind a gate.
-    pub fn warn_gated(&mut self, session: SessionSlot, now: Time) {
-        for (_, gated) in self.gated.range_mut(lanes_of(session)) {
-            *gated = Gated { is_refused: true, until: now + STANDS };
-        }
-    }
-
     /// Counts a one-way message that can no longer be refused.
     pub fn note_accepted(&mut self, session: SessionSlot) {
         if let Some(warning) = self.sessions.get_mut(&session).filter(|it| it.is_fed) {
@@ -97,18 +67,16 @@ impl Warnings {
     #[cold]
     pub fn forget(&mut self, session: SessionSlot) {
         self.sessions.remove(&session);
-        self.gated.extract_if(lanes_of(session), |_, _| true).for_each(drop);
-        self.given.extract_if((session, None)..=(session, Some(ObjectId(u64::MAX))), |_| true).for_each(drop);
+        self.given.remove(&session);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.sessions.is_empty() && self.gated.is_empty() && self.given.is_empty()
+        self.sessions.is_empty() && self.given.is_empty()
     }
 
     /// Call it every tick. Returns the sessions in which a warning has ended.
     pub fn expire(&mut self, now: Time) -> impl Iterator<Item = SessionSlot> {
         self.given.clear();
-        let sessions = self.sessions.extract_if(.., move |_, it| it.until <= now).map(|(session, _)| session);
-        sessions.chain(self.gated.extract_if(.., move |_, it| it.until <= now).map(|(lane, _)| lane.session))
+        self.sessions.extract_if(.., move |_, it| it.until <= now).map(|(session, _)| session)
     }
 }

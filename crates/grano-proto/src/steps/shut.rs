@@ -106,7 +106,7 @@ impl<H: Host> Link<H> {
     /// Whether a stop or a move, at either end, wants no new one-way message in the lane.
     #[inline]
     pub(crate) fn refuses_sends(&self, lane: Lane, export: grano_wire::ExportId) -> bool {
-        self.warnings.refuses(lane, || self.would_follow(lane.session, export))
+        self.warnings.refuses(lane.session, || self.would_follow(lane.session, export))
             || self.is_shut(lane.session) && !self.is_spared(lane.session, export)
             || !self.shutters.shut_lanes.is_empty() && self.is_lane_shut(lane, export)
     }

@@ -7,7 +7,7 @@ use std::task::Poll;
 use grano_wire::{ExportId, Frame, PublicKey, Time};
 
 use crate::host::Host;
-use crate::ids::{HoldId, Lane};
+use crate::ids::{HoldId, Lane, LinkId};
 use crate::link::shutters::{AskingHolder, FacetLane, GatedLane};
 use crate::link::state::Link;
 use crate::steps::shutting::FOR_SENDERS_TO_FACETS;
@@ -33,7 +33,7 @@ impl<H: Host> Link<H> {
         &mut self,
         to_shut: &impl Fn(&H::Gate) -> bool,
         is_meant: &impl Fn(&H::Gate) -> bool,
-        is_first: bool,
+        anew: bool,
     ) -> Vec<AwaitedHolder> {
         if !self.is_open() || self.gates.loans.rows.is_empty() && self.shutters.asking_holders.is_empty() {
             return Vec::new();
@@ -45,11 +45,11 @@ impl<H: Host> Link<H> {
         let (mut earlier, mut awaited) = (std::mem::take(&mut self.shutters.asking_holders), Vec::new());
         for (hold, is_shut, is_meant, sharer) in loans {
             let mut asking = earlier.remove(&hold);
-            if is_shut != asking.is_some() {
+            if is_shut != asking.is_some() || anew && is_shut && is_meant {
                 let number = self.take_number();
                 self.tell(&Frame::ShutGate { hold, number, is_shut });
                 // There may be no end to later loans.
-                asking = is_shut.then_some(AskingHolder { number, is_done: !is_first });
+                asking = is_shut.then_some(AskingHolder { number, is_done: !anew });
             }
             let Some(asking) = asking else { continue };
             awaited
@@ -98,6 +98,22 @@ impl<H: Host> Link<H> {
             let answers_until = self.host.now() + FOR_SENDERS_TO_FACETS;
             self.shutters.gated_lanes.insert(export, GatedLane { lane, is_awaited: was_open, answers_until });
             self.shut_lane(lane);
+        }
+    }
+
+    /// A maker's own work cannot be refused, so the lanes from its node may have more. Messages on answers no longer
+    /// count, since those may be waiting for a call that it holds.
+    pub(crate) fn await_gated_lanes_again(&mut self, makers: &impl Fn(&H::Cap) -> Vec<LinkId>) {
+        for export in self.shutters.gated_lanes.keys().copied().collect::<Vec<_>>() {
+            let makers = self.exported_object(export).map(|(_, target)| makers(&target)).unwrap_or_default();
+            let Some(it) = self.shutters.gated_lanes.get_mut(&export).filter(|_| !makers.is_empty()) else {
+                continue;
+            };
+            let lane = it.lane;
+            (it.is_awaited, it.answers_until) = (true, Time(0));
+            if makers.contains(&self.id) && self.is_open() {
+                self.ask_lane_again(lane);
+            }
         }
     }
 

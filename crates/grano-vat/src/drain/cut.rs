@@ -83,7 +83,7 @@ impl Drain {
     pub(super) fn commit(&mut self, state: &mut Whole<'_>) -> bool {
         let is_late = state.host.awake - self.scope(state).since >= LONGEST_COMMIT;
         if self.has_errands() && !is_late {
-            self.expect_more_sends();
+            self.expect_more_sends(state);
             return false;
         }
         let have_started = self.have_last_sends_started(state);

@@ -9,11 +9,10 @@
 //! 4. **Commit** the last saves, and send their output.
 //!
 //! When the grace is over, a stop cuts regardless and a move gives up. `intake` keeps the work finite meanwhile,
-//! `blame` says when that may meet a neighbour, `order` says which calls a hold lets in, and `leaving` is what a node does
+//! `order` says which calls a hold lets in, and `leaving` is what a node does
 //! after its drain. A move waits only briefly for messages that are `unaimed`.
 
 mod awaited;
-mod blame;
 mod counting;
 mod cut;
 mod facets;

@@ -39,6 +39,7 @@ impl Drain {
             self.has_successor &= state.host.drains.iter().all(|it| it.has_successor);
             let scope = self.scope(state);
             (scope.shut_since, scope.feeds, scope.lanes) = (Some(now), feeds, lanes.unwrap_or_default());
+            scope.shuts_feeds = true;
             self.roll.shut(peers, now);
         }
         self.holders = state.shut_loans_of(&self.extent, is_first);
@@ -111,54 +112,55 @@ impl Drain {
 
     /// Whether a hold may cut: its work has ended, and no one-way message is at a sender or behind a gate.
     pub(super) fn have_all_sends_come(&mut self, state: &mut Whole<'_>, is_working: bool) -> bool {
-        // Each list costs a round trip, so it is made when the work has ended.
         if is_working {
-            self.all_listed = None;
-        } else if self.all_listed.is_none() {
-            self.all_listed = Some(state.host.awake);
-            self.list_sends(state);
+            self.expect_more_sends(state);
+            return false;
         }
         let least = self.least_awaited(state).max(Standing::Promised);
-        state.have_started(&mut self.sends)
-            && !is_working
-            && self.roll.has_none_from(least)
-            && self.shut_senders(state)
+        self.have_last_sends_started(state) && self.roll.has_none_from(least) && self.shut_senders(state)
     }
 
-    /// Whether those that a hold still waits for are behind. A session that has only just been asked is not.
+    /// Whether those that a hold still waits for are behind. A holder that has only just been asked is not.
     pub(super) fn has_waited_for_sends(&self, now: Duration, held: Duration) -> bool {
-        self.all_listed.map_or(held, |listed| now - listed) >= PATIENCE
+        self.asked_last.map_or(held, |asked| now - asked) >= PATIENCE
     }
 
-    /// After the cut, while saves are under way. Their output is yet to be sent.
-    pub(super) fn expect_more_sends(&mut self) {
-        self.all_listed = None;
+    /// While work or saves are under way. They may yet send through its gates, and need new loans for that.
+    pub(super) fn expect_more_sends(&mut self, state: &mut Whole<'_>) {
+        (self.asked_last, self.scope(state).has_asked_last) = (None, false);
     }
 
-    /// After the last saves: whether what they sent through this node's gates has started.
+    /// Once those have ended: whether all has started that waits behind its gates at other nodes.
     pub(super) fn have_last_sends_started(&mut self, state: &mut Whole<'_>) -> bool {
-        if self.all_listed.replace(state.host.awake).is_none() {
-            self.list_sends(state);
+        if self.asked_last.is_none() {
+            (self.asked_last, self.scope(state).has_asked_last) = (Some(state.host.awake), true);
+            // Twice for a loan that is new, since a holder's first answer also waits for messages on answers.
+            state.shut_loans_of(&self.extent, false);
+            self.holders = state.shut_loans_of(&self.extent, true);
         }
-        state.have_started(&mut self.sends)
+        self.holders.is_empty()
     }
 
     /// For a drain that goes on. A sender that still has messages stays shut, like a tenant that stays behind.
     pub(super) fn open_senders(&mut self, state: &mut Whole<'_>) {
-        let scope = self.scope(state);
-        if scope.shut_since.take().is_some() {
-            (scope.feeds, scope.lanes) = Default::default();
-            state.shut_loans_of(&self.extent, false);
-            self.holders.clear();
+        if self.scope(state).shut_since.take().is_some() {
             self.roll.end_pass();
             state.open_senders_of(&self.extent, Opening::Done, false);
+            self.open_feeds_if_done(state);
+        }
+    }
+
+    /// While its direct senders are open.
+    pub(super) fn open_feeds_if_done(&mut self, state: &mut Whole<'_>) {
+        if self.scope(state).shuts_feeds && !self.awaits_feeds(state) {
+            let scope = self.scope(state);
+            (scope.shuts_feeds, scope.feeds, scope.lanes) = Default::default();
+            state.shut_loans_of(&self.extent, false);
         }
     }
 
     pub(super) fn review_senders(&mut self, state: &mut Whole<'_>) {
-        if !self.holders.is_empty()
-            && state.host.drains.iter().any(|it| it.id == self.id && it.step != Step::Cut)
-        {
+        if !self.holders.is_empty() && self.outcome.is_none() {
             self.holders = state.shut_loans_of(&self.extent, false);
         }
         self.roll.review(state);

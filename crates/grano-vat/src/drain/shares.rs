@@ -1,6 +1,7 @@
 //! One-way messages to other nodes' objects that pass a leaving tenant's gates. Its cut closes those wherever they are held.
 //!
 //! So the gates' maker has each holder shut their senders, and waits until all that those had accepted has started.
+//! Its own work cannot be refused, so it asks them again when that has ended, and lends nothing meanwhile.
 //! It does the same itself for its other tenants' objects.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,13 +10,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_proto::{AwaitedHolder, HoldId, ShutFeeds, Stake};
+use grano_proto::{AwaitedHolder, HoldId, LinkId, ShutFeeds, Stake};
 
 use crate::cap::Cap;
 use crate::gate::tenure::Tenure;
 use crate::gate::{Gate, Gates};
 use crate::owed::Extent;
-use crate::vat::Vat;
+use crate::vat::{Tables, Vat};
 use crate::workers::Whole;
 
 const REVIEW: Duration = Duration::from_millis(10);
@@ -31,6 +32,8 @@ pub(crate) struct ShutGate {
     number: u64,
     /// The lanes behind it have been looked for.
     is_known: bool,
+    /// Its maker has asked again, and those have yet to be awaited anew.
+    is_again: bool,
     /// What its maker was last told.
     is_done: Option<bool>,
 }
@@ -38,11 +41,11 @@ pub(crate) struct ShutGate {
 /// The maker.
 impl Whole<'_> {
     /// Has the loans of every drain that is shutting shut, and no others. Returns those that `extent` waits for.
-    pub(super) fn shut_loans_of(&mut self, extent: &Extent, is_first: bool) -> BTreeSet<AwaitedHolder> {
+    pub(super) fn shut_loans_of(&mut self, extent: &Extent, anew: bool) -> BTreeSet<AwaitedHolder> {
         if !extent.is_stop() && !extent.reaches_elsewhere() {
             return BTreeSet::new();
         }
-        let shutting = self.host.drains.iter().filter(|it| it.shut_since.is_some());
+        let shutting = self.host.drains.iter().filter(|it| it.shuts_feeds);
         let (extents, now) = (Vec::from_iter(shutting.map(|it| it.extent.clone())), self.host.last_seen);
         // One whose cut has been made stays shut until it is closed.
         let to_shut = |gate: &Arc<Gate>| {
@@ -51,8 +54,15 @@ impl Whole<'_> {
         self.shut_loans(
             to_shut,
             |gate| extent.closes(gate) && !gate.is_closed() && !gate.has_failed(now),
-            is_first,
+            anew,
         )
+    }
+}
+
+impl Tables {
+    /// Whether a new loan of this gate must wait, since a drain would not hear of what was sent through it.
+    pub(crate) fn has_stopped_lending(&self, gate: &Gate) -> bool {
+        self.drains.iter().any(|it| it.has_asked_last && it.extent.closes(gate))
     }
 }
 
@@ -130,7 +140,8 @@ impl Vat {
         });
         match number {
             Some(number) => {
-                shut.insert(hold, ShutGate { gate: gate.clone(), number, is_known: false, is_done: None })
+                let (is_known, is_again) = shut.get(&hold).map_or((false, false), |it| (it.is_known, true));
+                shut.insert(hold, ShutGate { gate: gate.clone(), number, is_known, is_again, is_done: None })
             }
             None => shut.remove(&hold),
         };
@@ -138,8 +149,13 @@ impl Vat {
 
     async fn keep_gates_shut(self: Arc<Self>) {
         loop {
-            if self.take_new_shut_gates() {
+            let (has_first, again) = self.take_new_shut_gates();
+            if has_first {
                 self.shut_gated_lanes().await;
+            }
+            if !again.is_empty() {
+                let maker = |gate: &Arc<Gate>| again.get(&Arc::as_ptr(gate).addr()).copied();
+                self.lock().await_gated_lanes_again(|it| it.gates().iter().filter_map(maker).collect());
             }
             if !self.review_shut_gates() {
                 return;
@@ -148,10 +164,14 @@ impl Vat {
         }
     }
 
-    fn take_new_shut_gates(&self) -> bool {
-        let mut shut = self.shut_gates.lock();
-        let all = shut.iter_mut().flat_map(BTreeMap::values_mut);
-        all.fold(false, |has_new, it| !std::mem::replace(&mut it.is_known, true) | has_new)
+    /// Returns whether there are lanes to look for, and the maker of each gate that has been asked after again.
+    fn take_new_shut_gates(&self) -> (bool, BTreeMap<usize, LinkId>) {
+        let (mut shut, mut has_first, mut again) = (self.shut_gates.lock(), false, BTreeMap::new());
+        for (hold, it) in shut.iter_mut().flatten() {
+            has_first |= !std::mem::replace(&mut it.is_known, true);
+            again.extend(std::mem::take(&mut it.is_again).then(|| (it.gate.as_ptr().addr(), hold.link())));
+        }
+        (has_first, again)
     }
 
     /// Tells the makers what has changed. Returns whether there is more to attend to.
@@ -165,7 +185,7 @@ impl Vat {
             let Some(gate) = it.gate.upgrade().map(|gate| &*kept.push_mut(gate)) else { return false };
             let is_owed = gate.held.as_ref().is_some_and(|held| held.unstarted.load(SeqCst) > 0);
             let is_done = !is_owed && !awaited.contains(&Arc::as_ptr(gate));
-            if it.is_known && it.is_done.replace(is_done) != Some(is_done) {
+            if it.is_known && !it.is_again && it.is_done.replace(is_done) != Some(is_done) {
                 news.push((hold, it.number, is_done));
             }
             !gate.has_failed(now)

@@ -119,7 +119,11 @@ impl Vat {
         if !gates.tenures().all(|tenure| tenure.holds_at(now)) {
             return Ok(None);
         }
-        self.lock().open_loan(hold, gates.expiry(), voucher, gates.lineage());
+        let mut state = self.lock();
+        if gates.iter().any(|gate| state.host.has_stopped_lending(gate)) {
+            return Ok(None);
+        }
+        state.open_loan(hold, gates.expiry(), voucher, gates.lineage());
         Ok(Some((lent, counted)))
     }
 

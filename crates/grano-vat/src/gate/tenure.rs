@@ -1,6 +1,6 @@
 //! The lease that a ledger's gates depend on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, fence};
@@ -230,11 +230,6 @@ impl Tenure {
     /// Whether another node holds one of its gates, or may be about to.
     pub(crate) fn has_named_gates(&self) -> bool {
         self.has_named_gates.load(SeqCst)
-    }
-
-    /// The links to the nodes that hold any of its gates.
-    pub(crate) fn borrowers(&self) -> BTreeSet<LinkId> {
-        self.loans.lock().open.keys().copied().collect()
     }
 
     /// Whether a successor may already be counting on its loans to run out.

@@ -124,7 +124,11 @@ pub(crate) struct Scope {
     pub warned: BTreeSet<PeerId>,
     /// Present while all its senders on other nodes are to be shut. See `drain::senders`.
     pub shut_since: Option<Duration>,
-    /// Meanwhile, those who send to its tenants through their neighbours' facets.
+    /// Those who send through its gates or through facets are shut with them, and stay so while any is awaited.
+    pub shuts_feeds: bool,
+    /// Its work has ended, and it has asked the holders of its gates for the last time.
+    pub has_asked_last: bool,
+    /// Those who send to its tenants through their neighbours' facets.
     pub feeds: Vec<ShutFeeds>,
     /// And those who send to its neighbours' objects through its gates.
     pub lanes: ShutFeeds,

@@ -185,7 +185,7 @@ pub enum Step<'a> {
     Release(Recent, u8),
     Credit(Session, u32),
     Backlog(Session, Own, i32),
-    Behind(Session, Option<Own>),
+    Behind(Session, bool),
     Pace(Session, Option<Own>, Option<(u32, u32, bool)>),
     Waiting(Session, Option<Own>, u32),
     Admit(u8, u8, bool),
@@ -621,10 +621,9 @@ impl Play<'_> {
             Step::Backlog(session, own, change) => {
                 Frame::Backlog { session: session.pair(), object: own.object(), change: change.into() }
             }
-            Step::Behind(session, own) => Frame::Behind {
+            Step::Behind(session, is_fed) => Frame::Behind {
                 session: session.pair(),
-                object: own.map(Own::object),
-                is_fed: true,
+                is_fed,
                 spares_followers: false,
             },
             Step::Pace(session, own, ration) => Frame::Pace {
