@@ -144,7 +144,9 @@ impl<H: Host> Link<H> {
 
     /// Whether a shut session still accepts one-way messages on this import.
     pub(crate) fn is_spared(&self, s: SessionSlot, export: ExportId) -> bool {
-        self.shutters.shut.get(&s).is_some_and(|it| it.spares_followers) && self.would_follow(s, export)
+        self.shutters.shut.get(&s).is_some_and(|it| it.spares_followers)
+            && self.would_follow(s, export)
+            && !H::has_cut(&self.sessions[s].shared)
     }
 
     pub(crate) fn would_follow(&self, s: SessionSlot, export: ExportId) -> bool {

@@ -91,7 +91,7 @@ impl Remote {
 
     /// Whether that leaves it open for one-way messages.
     pub(crate) fn is_spared(&self) -> bool {
-        self.is_leaving() && self.session.spares_followers.load(SeqCst)
+        self.is_leaving() && self.session.spares_followers.load(SeqCst) && !self.session.local.owed.has_cut()
     }
 }
 

@@ -132,6 +132,8 @@ pub(crate) struct Scope {
     pub feeds: Vec<ShutFeeds>,
     /// And those who send to its neighbours' objects through its gates.
     pub lanes: ShutFeeds,
+    /// Present from its cut on.
+    pub unspared_senders: Option<Arc<dyn Send + Sync>>,
     /// The tenants for whom a move may yet give up.
     pub obstacles: BTreeSet<Option<PeerId>>,
     /// Those that have been seen to have a loop, or to get work from one. All workers share it.
