@@ -29,10 +29,6 @@ pub struct Asking {
     pub is_revoked: bool,
     /// For how long the sender has owed something, and nothing here has been in its way.
     pub waited: Duration,
-    /// The same, since her last one-way message came, whatever she says that she is waiting for.
-    pub idle: Duration,
-    /// How long she was awaited for her facets before she was shut. That is not given to them twice.
-    pub spent_on_facets: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

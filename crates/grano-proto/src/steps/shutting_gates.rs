@@ -3,6 +3,7 @@
 //! A holder shuts the lane of each export that is behind such a gate. Their senders' other references go on working.
 
 use std::task::Poll;
+use std::time::Duration;
 
 use grano_wire::{ExportId, Frame, PublicKey, Time};
 
@@ -10,11 +11,12 @@ use crate::host::Host;
 use crate::ids::{HoldId, Lane, LinkId};
 use crate::link::shutters::{AskingHolder, FacetLane, GatedLane};
 use crate::link::state::Link;
-use crate::steps::shutting::FOR_SENDERS_TO_FACETS;
 use crate::steps::shutting_lanes::MOST_HOPS;
 
 /// Such a lane goes back through as many facets as a session does.
 pub(crate) const GATE_HOPS: u8 = MOST_HOPS + 1;
+/// How long a lane also waits for the messages on its session's answers. There may be no end to those.
+const FOR_ANSWERS: Duration = Duration::from_secs(5);
 /// How many of the link's exports one step looks at.
 const STEP: u32 = 64;
 
@@ -95,7 +97,7 @@ impl<H: Host> Link<H> {
         if self.is_open() && !self.shutters.gated_lanes.contains_key(&export) {
             let lane =
                 FacetLane { session: self.sessions.id(s), object, hops: GATE_HOPS, only: Some(export) };
-            let answers_until = self.host.now() + FOR_SENDERS_TO_FACETS;
+            let answers_until = self.host.now() + FOR_ANSWERS;
             self.shutters.gated_lanes.insert(export, GatedLane { lane, is_awaited: was_open, answers_until });
             self.shut_lane(lane);
         }

@@ -24,7 +24,7 @@ use crate::flat::{self, Section};
 use crate::gate;
 use crate::membrane::{Borrowing, Membrane, Offer};
 use crate::moving::Twin;
-use crate::owed::{Account, Promised};
+use crate::owed::{Account, Promised, keeping_age};
 use crate::peer::Peer;
 use crate::run::Command;
 use crate::sends::SharedSends;
@@ -337,7 +337,7 @@ impl Promise {
             // Senders keep parking meanwhile, so none of them overtakes these.
             let (parked, _route) = (std::mem::take(&mut pending.parked), pending.route.take());
             (pending.parked_bytes, pending.is_resolving) = (0, true);
-            let waiter = pending.account.clone();
+            let (waiter, age) = (pending.account.clone(), pending.promised.as_ref().and_then(|it| it.age()));
             drop((pending, joining));
             if cyclic {
                 mark("promise resolved to itself");
@@ -348,7 +348,7 @@ impl Promise {
                 if let Err(why) = target.screen(&message).and_then(|()| target.expect_host(&message)) {
                     target = Cap::broken(Error::not_delivered(why.message()));
                 }
-                message.send_on(&waiter, |it| target.dispatch(it));
+                keeping_age(age, || message.send_on(&waiter, |it| target.dispatch(it)));
             }
             if let Err(why) = held.iter().filter_map(Weak::upgrade).try_for_each(|it| target.screen_copy(&it))
             {

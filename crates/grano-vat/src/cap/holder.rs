@@ -138,7 +138,7 @@ impl Cap {
     pub(crate) fn held_by(&self, holder: Option<&Arc<Peer>>) -> Cap {
         match (self.object(), holder) {
             (Some(object), Some(holder)) => {
-                object.adopt(holder);
+                object.adopt(holder).owed.given_to.lock().insert(holder.id);
                 let (object, gates, past) = (object.clone(), self.gates().clone(), self.past().clone());
                 let reference = Arc::new(Gated {
                     object,

@@ -45,6 +45,7 @@ impl Account {
             shut_facets,
             has_had_facet,
             next_asking,
+            given_to: Default::default(),
             cuts: 0.into(),
             lost_sends: Default::default(),
             lost_elsewhere: Default::default(),

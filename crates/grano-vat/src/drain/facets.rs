@@ -32,6 +32,7 @@ pub(crate) struct Unforwarded(Box<Waiting>);
 struct Waiting {
     host: Arc<Account>,
     feed: Feed,
+    age: u32,
     unsent: Option<UnsentSend>,
 }
 
@@ -67,8 +68,7 @@ struct ShutFeed(Arc<Account>, Feed, u8);
 impl Unforwarded {
     pub fn new(host: &Arc<Account>, sender: Option<&Arc<Session>>, facet: ObjectId) -> Unforwarded {
         let feed = (sender.map(|it| it.id), facet);
-        host.add_unforwarded(feed);
-        Unforwarded(Box::new(Waiting { host: host.clone(), feed, unsent: None }))
+        Unforwarded(Box::new(Waiting { host: host.clone(), feed, age: host.add_unforwarded(feed), unsent: None }))
     }
 
     /// For one whose method has chosen its target.
@@ -99,7 +99,7 @@ impl Unforwarded {
 
 impl Drop for Unforwarded {
     fn drop(&mut self) {
-        count_down(&mut self.0.host.unforwarded.lock(), self.0.feed);
+        count_down(&mut self.0.host.unforwarded.lock(), (self.0.feed, self.0.age));
     }
 }
 
@@ -122,7 +122,7 @@ impl ShutFeed {
     fn is_empty(&self) -> bool {
         // In this order, since a message that has arrived is at the facet.
         !self.lane().is_some_and(|(vat, lane)| vat.lock().awaits_lane(lane))
-            && !self.0.unforwarded.lock().contains_key(&self.1)
+            && self.0.age_of(self.1).is_none()
     }
 }
 

@@ -10,11 +10,12 @@
 //!
 //! When the grace is over, a stop cuts regardless and a move gives up. `intake` keeps the work finite meanwhile,
 //! `order` says which calls a hold lets in, and `leaving` is what a node does
-//! after its drain. A move waits only briefly for messages that are `unaimed`.
+//! after its drain. Before all this, a move waits for `earlier` messages on promises and at facets.
 
 mod awaited;
 mod counting;
 mod cut;
+mod earlier;
 mod facets;
 mod first_forwards;
 mod intake;
@@ -28,7 +29,6 @@ mod shares;
 mod sparing;
 mod standby;
 mod steps;
-mod unaimed;
 mod unsent;
 
 pub use self::counting::FOR_ARGUMENTS;

@@ -27,7 +27,9 @@ pub(super) struct Roll {
     is_behind: bool,
     /// Some were shut and had more to send, when the others were opened.
     has_stragglers: bool,
-    /// How long it waits for anything but a direct sender's word. A stop with no successor has no limit.
+    /// Present if it waits only until then for [earlier](Wait::Earlier) messages.
+    earlier_until: Option<Duration>,
+    /// How long it waits for hand-offs. A stop with no successor has no limit.
     patience: Option<Duration>,
     /// When the first pass of its kind began, and the time of the last look.
     since: Duration,
@@ -48,6 +50,7 @@ impl Roll {
             senders,
             is_behind,
             has_stragglers,
+            earlier_until: None,
             patience,
             since: now,
             now,
@@ -56,7 +59,7 @@ impl Roll {
 
     /// Begins a pass that shuts the senders of all these.
     pub fn shut(&mut self, tenants: Vec<PeerId>, now: Duration) {
-        *self = Roll { shuts: true, ..Roll::new(tenants, self.patience, now) };
+        *self = Roll { shuts: true, earlier_until: self.earlier_until, ..Roll::new(tenants, self.patience, now) };
     }
 
     /// Has the next pass ask every tenant.
@@ -146,11 +149,25 @@ impl Roll {
         self.unasked.is_empty() && self.senders.iter().all(|it| it.standing < least)
     }
 
+    pub fn limit_earlier(&mut self, until: Duration) {
+        self.earlier_until = Some(until);
+    }
+
+    pub fn has_time_for_earlier(&self, now: Duration) -> bool {
+        self.earlier_until.is_none_or(|until| now < until)
+    }
+
+    pub fn awaits_earlier(&self) -> bool {
+        self.senders.iter().any(|it| matches!(it.wait, Wait::Earlier))
+    }
+
     fn is_awaited(&self, sender: &AwaitedSender) -> bool {
-        self.patience.is_none_or(|limit| match sender.wait {
+        let is_patient = |waited| self.patience.is_none_or(|limit| waited < limit);
+        match sender.wait {
             Wait::Direct => true,
-            Wait::Indirect(age) | Wait::Recipients(age) => age < limit,
-            Wait::Redemption => self.now - self.since < limit,
-        })
+            Wait::Earlier => self.has_time_for_earlier(self.now),
+            Wait::Recipients(age) => is_patient(age),
+            Wait::Redemption => is_patient(self.now - self.since),
+        }
     }
 }

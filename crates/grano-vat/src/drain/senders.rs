@@ -1,5 +1,5 @@
 //! A drain's senders on other nodes. It cuts only when each has said that it accepts no more one-way messages, and that
-//! it has sent all that it had accepted. Only for what comes through her facets or her hand-offs does a move wait just 4 s.
+//! it has sent all that it had accepted. Only for the recipients of her hand-offs does a move wait just 4 s.
 //!
 //! They are first only asked to answer. So one that is dead is found out before anybody else is refused.
 //!
@@ -68,15 +68,10 @@ impl Drain {
         }
     }
 
-    /// Whether it waits for those who send through gates that it has lent, or for a while through its neighbours' facets.
+    /// Whether it waits for those who send through gates that it has lent, or through its neighbours' facets.
     pub(super) fn awaits_feeds(&self, state: &mut Whole<'_>) -> bool {
-        let (now, scope) = (state.host.awake, self.scope(state));
-        // They share one wait with all that is unaimed, but have time to answer.
-        let is_early = scope.shut_since.is_some_and(|since| now - since < PATIENCE.min(self.longest_wait))
-            || self.unaimed.as_ref().is_some_and(|it| now < it.until);
-        !self.holders.is_empty()
-            || scope.lanes.are_awaited()
-            || is_early && scope.feeds.iter().any(ShutFeeds::are_awaited)
+        let scope = self.scope(state);
+        !self.holders.is_empty() || scope.lanes.are_awaited() || scope.feeds.iter().any(ShutFeeds::are_awaited)
     }
 
     pub(super) fn awaits_silent_holder(&self) -> bool {

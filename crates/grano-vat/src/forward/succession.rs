@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::atomic::Ordering::SeqCst;
 
 use event_listener::Event;
@@ -26,6 +26,8 @@ pub(crate) struct Succession {
     /// The forwards that wait. They go in order, since two may be of one caller's sessions.
     line: Mutex<BTreeMap<u64, Arc<Event>>>,
     emptied: Event,
+    /// How many are in its line, or in those of its parts.
+    waiting: AtomicUsize,
 }
 
 /// The next forward in the line goes once this is dropped.
@@ -35,6 +37,11 @@ impl Tenure {
     /// Holds forwards until `end`, since those that its tenants made on another node may start until then.
     pub fn hold_forwards_until(&self, end: Time) {
         self.succession.end.store(end.0, SeqCst);
+    }
+
+    /// Whether any forward is held for that now.
+    pub(crate) fn holds_any_forward(&self) -> bool {
+        self.succession.waiting.load(SeqCst) > 0
     }
 
     fn old_forwards_end(&self) -> Time {
@@ -81,6 +88,7 @@ impl Forward {
             let mut line = line.lock();
             let number = line.last_key_value().map_or(0, |(last, _)| last + 1);
             line.insert(number, is_next.clone());
+            [tenure, tenure.whole()].iter().for_each(|it| _ = it.succession.waiting.fetch_add(1, SeqCst));
             Place(tenure.clone(), number)
         };
         self.peer.vat.sleep_until(end).await;
@@ -95,6 +103,7 @@ impl Drop for Place {
         line.remove(&self.1);
         let next = line.values().next().cloned();
         drop(line);
+        [&self.0, self.0.whole()].iter().for_each(|it| _ = it.succession.waiting.fetch_sub(1, SeqCst));
         notify_all(next.as_deref().unwrap_or(&self.0.succession.emptied));
     }
 }

@@ -58,7 +58,7 @@ impl Extent {
         self.tenure().is_some_and(|tenure| tenure.has_named_gates())
     }
 
-    /// Whether a neighbour's message of this reach may turn out to be for one of its objects. See `drain::unaimed`.
+    /// Whether a neighbour's message of this reach may turn out to be for one of its objects. See `drain::earlier`.
     pub fn may_be_reached_by(&self, reach: Reach) -> bool {
         match reach {
             Reach::PromisedSend => true,
@@ -111,6 +111,8 @@ pub(crate) struct Scope {
     /// A move's hold starts no more one-way messages from other nodes. Its direct senders have finished before it, so
     /// those were on a promise or behind a facet, and there may be no end to them.
     pub is_closed: bool,
+    /// It is waiting for earlier messages on promises or at facets, and refuses nobody.
+    pub only_waits: bool,
     /// The tenants that have stayed behind. They take no new one-way messages.
     pub laggards: BTreeSet<Option<PeerId>>,
     /// Those of them that take none even on references that follow.
@@ -152,7 +154,7 @@ impl Scope {
     pub fn ends_loop(&self, tenant: Option<PeerId>) -> bool {
         let mut loopers = self.loopers.lock();
         loopers.insert(tenant);
-        self.step == Step::Hold || self.obstacles.is_subset(&loopers)
+        self.step == Step::Hold || !self.only_waits && self.obstacles.is_subset(&loopers)
     }
 
     /// From then on it refuses what methods send too.

@@ -14,6 +14,81 @@ const GAP: Duration = Duration::from_millis(100);
 const GRACE: Duration = Duration::from_secs(45);
 
 #[tokio::test(start_paused = true)]
+async fn a_neighbour_whose_sends_on_promises_leave_gaps_is_never_refused_and_loses_none() -> Result<()> {
+    let (network, moving) = (Network::new(), Worker::default());
+    let (node, carol) = (network.node(Node::builder()).await?, network.peer().await);
+    let ((guest, finish_work), dave) = (guest_of(&node), node.transient_peer());
+    let directory = give(&carol, &carol.host(Worker::default()), &dave).await?;
+    let (guests, mut sent) = (give(&guest, &guest.host(moving.clone()), &dave).await?, 0);
+    guest.host(Worker::default()).oneway().work(10_000, Bytes::new())?;
+    let sending = async {
+        loop {
+            directory.find(6000, &guests).oneway().work(0, Bytes::new())?;
+            sent += 1;
+            sleep(65 * GAP).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        refused = sending => return refused,
+        ended = timeout(GRACE / 3, finish_work()) => ended.expect("the move ends"),
+    }
+    assert_eq!(moving.done(), sent);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_drain_loses_no_send_that_a_neighbour_makes_on_a_promise_meanwhile() -> Result<()> {
+    let (bank, jobs) = (Bank::new().await?, Worker::default());
+    let (carol, dave) = (bank.nodes[0].peer("carol").await?, bank.nodes[0].transient_peer());
+    let (own, directory) = (carol.host(jobs.clone()), dave.host(Worker::default()));
+    let carols = dave.open::<Worker>(carol.mint_for(&own, "jobs").outright().await?.ticket()).await?;
+    carol.host(Worker::default()).oneway().work(2000, Bytes::new())?;
+    let sending = dave.spawn(async move {
+        sleep(15 * GAP).await;
+        let found = directory.find(8000, &carols);
+        found.oneway().work(0, Bytes::new())?;
+        found.await.map(drop)
+    });
+    bank.nodes[0].drain().await?;
+    assert_eq!(jobs.done(), 1, "its promise gave {:?}", sending.await);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_a_neighbours_late_send_on_a_slow_promise_and_refuses_nobody() -> Result<()> {
+    for seconds in [12, 100] {
+        let (network, moving) = (Network::new(), Worker::default());
+        let (node, alice) = (network.node(Node::builder()).await?, network.peer().await);
+        let ((guest, finish_work), dave) = (guest_of(&node), node.transient_peer());
+        let directory = give(&alice, &alice.host(Worker::default()), &dave).await?;
+        let guests = give(&guest, &guest.host(moving.clone()), &dave).await?;
+        let (busy, daves) = (guest.host(Worker::default()), dave.host(Worker::default()));
+        let busy = give(&guest, &busy, &alice).await?;
+        // That keeps it catching up.
+        busy.oneway().work(2000, Bytes::new())?;
+        sleep(GAP).await;
+        let sending = async {
+            sleep(5 * GAP).await;
+            directory.find(1000 * seconds, &guests).oneway().work(0, Bytes::new())?;
+            sleep(25 * GAP).await;
+            for _ in 0..10 * (seconds - 3) {
+                directory.find(10, &daves).oneway().work(0, Bytes::new())?;
+                busy.oneway().work(0, Bytes::new())?;
+                sleep(GAP).await;
+            }
+            Result::<()>::Ok(())
+        };
+        let outcome = tokio::join!(sending, async {
+            finish_work().await;
+            moving.done()
+        });
+        assert_eq!(outcome, (Ok(()), 1), "after {seconds} s");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_move_that_waits_for_a_third_node_refuses_no_other_nodes_sends_on_promises() -> Result<()> {
     let (network, jobs) = (Network::new(), Worker::default());
     let (node, alice, bob) =

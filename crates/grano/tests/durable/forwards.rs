@@ -84,7 +84,7 @@ async fn no_forward_by_a_keeper_passes_one_that_its_home_has_sent() -> Result<()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_move_counts_the_forwards_that_are_held_for_long_after_a_takeover() -> Result<()> {
+async fn a_move_waits_for_the_forwards_that_are_held_after_a_takeover() -> Result<()> {
     let estate = Estate::new(2).await?;
     let (carol, alice) = (estate.network.peer().await, estate.network.peer().await);
     let dave = estate.nodes[0].peer("dave").await?;
@@ -100,9 +100,8 @@ async fn a_move_counts_the_forwards_that_are_held_for_long_after_a_takeover() ->
     ["first", "second"].into_iter().try_for_each(|text| clerk.oneway().note(text))?;
     tokio::time::sleep(Duration::from_secs(1)).await;
     let dave = estate.send(&dave, 1).await?;
-    assert_eq!(Ref::flush(&clerk).await.map_err(|it| it.lost().total()), Err(2));
-    assert_eq!(dave.load::<Bureau>("bureau").await?.notes().await?, [""; 0]);
-    Ok(())
+    assert_eq!(dave.load::<Bureau>("bureau").await?.notes().await?, ["first", "second"]);
+    Ref::flush(&clerk).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,14 +1,16 @@
-//! A move waits 4 s for a message that may not be for its tenant. One that comes later is counted at its sender. A
-//! direct sender is awaited for as long as her session lasts.
+//! A move waits for the messages on promises and at facets that there are when it begins, or gives up. A later one may be
+//! lost, and is counted at its sender.
 
 use std::time::Duration;
 
 use grano::testing::give;
 use grano::{Bytes, Forward, Peer, Ref, Result, Trace};
+use grano_vat::untyped::Raw;
 use tokio::time::{Instant, sleep};
 
 use crate::drains::Worker;
 use crate::rehoming::Estate;
+use crate::stopping::guest_of;
 
 const SECOND: Duration = Duration::from_secs(1);
 const GAP: Duration = Duration::from_millis(100);
@@ -75,38 +77,34 @@ async fn send(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_message_that_is_held_up_starts_if_it_comes_in_time_and_is_counted_if_not() -> Result<()> {
+async fn a_message_that_is_held_up_starts_and_a_move_that_it_outlasts_gives_up_and_says_for_whom() -> Result<()> {
     let unaimed = [Delay::Promise, Delay::KnownFacet, Delay::NewFacet, Delay::OutageBeforeFacet]
         .map(|it| [(it, true), (it, false)]);
     for (delay, is_neighbour) in unaimed.into_iter().flatten().chain([(Delay::Outage, false)]) {
-        // Nothing tells the host of another node's promise, or of what is on its way to a neighbour.
-        let is_awaited =
-            ![(Delay::Promise, false), (Delay::OutageBeforeFacet, true)].contains(&(delay, is_neighbour));
         let is_outage = matches!(delay, Delay::Outage | Delay::OutageBeforeFacet);
-        for millis in [3_000, if is_outage { 7_000 } else { 60_000 }] {
+        for &millis in if is_outage { &[3_000, 7_000][..] } else { &[3_000, 40_000, 60_000] } {
             let (it, jobs) = (Estate::new(2).await?, Worker::default());
             let carol = it.nodes[0].peer("carol").await?;
             let dave = if is_neighbour { it.nodes[0].transient_peer() } else { it.network.peer().await };
             let worker = give(&carol, &carol.host(jobs.clone()), &dave).await?;
             let reference = send(&it, &dave, worker, delay, millis).await?;
             let (began, before) = (Instant::now(), jobs.done());
-            let moving = async { it.send(&carol, 1).await.map(|_| began.elapsed()) };
+            let moving = async { (it.send(&carol, 1).await, began.elapsed()) };
             let healing = async {
                 sleep(Duration::from_millis(millis)).await;
                 it.network.heal();
             };
-            let (took, case) =
-                (tokio::join!(moving, healing).0?, format!("{delay:?} of {millis} ms, {is_neighbour}"));
-            let lost = Ref::flush(&reference).await.err().map_or(0, |it| it.lost().total());
-            let is_direct = delay == Delay::Outage;
-            let expected = if millis < 4_000 && is_awaited || is_direct { (1, 0) } else { (0, 1) };
-            assert_eq!((jobs.done() - before, lost), expected, "{case}");
-            // A known facet's sender is also shut, and gets a second to answer.
-            let longest = if delay == Delay::KnownFacet { 6 * SECOND } else { 5 * SECOND };
-            assert!(
-                took < if is_direct { Duration::from_millis(millis) + 2 * SECOND } else { longest },
-                "{case}: {took:?}"
-            );
+            let ((moved, took), case) =
+                (tokio::join!(moving, healing).0, format!("{delay:?} of {millis} ms, {is_neighbour}"));
+            assert_eq!((Ref::flush(&reference).await, jobs.done() - before), (Ok(()), 1), "{case}");
+            assert!(took < Duration::from_millis(millis.min(45_000)) + 2 * SECOND, "{case}: {took:?}");
+            assert_eq!(moved.is_ok(), millis < 45_000, "{case}");
+            if let Err(why) = moved {
+                // A neighbour, or else the node of a holder.
+                let holder = if delay == Delay::Promise { &it.alice } else { &dave };
+                let name = if is_neighbour { dave.key() } else { holder.raw().vat().key() };
+                assert!(why.message().contains(&name.to_string()), "{case}: {why}");
+            }
         }
     }
     Ok(())
@@ -137,15 +135,15 @@ async fn a_stream_on_promises_holds_no_move_up_and_has_no_bystander_refused() ->
         };
         let (((), took), case) =
             (tokio::try_join!(sending, leaving)?, format!("{millis} ms, {is_neighbour}"));
-        assert!(took < Duration::from_millis(millis.min(4000)) + SECOND, "{case}: {took:?}");
+        assert!(took < Duration::from_millis(millis) + SECOND, "{case}: {took:?}");
         sleep(10 * SECOND).await;
         // Promises that have settled on one reference share its count. What is dropped untold is counted by the node.
         let sent = accepted.len() as u64;
         drop((accepted, carols));
         sleep(10 * SECOND).await;
-        let lost = grano_vat::untyped::Raw::raw(&dave).vat().stats().one_way_lost.total();
+        let lost = dave.raw().vat().stats().one_way_lost.total();
         assert_eq!((staying.done(), u64::from(moving.done()) + lost), (200, sent), "{case}");
-        assert!(moving.done() >= 10, "{case}");
+        assert!(moving.done() >= 70, "{case}: one that was sent before the move was lost");
     }
     Ok(())
 }
@@ -172,4 +170,85 @@ async fn a_move_ends_beside_a_facet_that_is_kept_busy_by_a_holder_of_its_object(
         moved = moving => moved.map(drop),
         () = streaming => panic!("a bystander was refused"),
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_waits_for_an_earlier_message_refuses_nobody_and_ends_no_loop() -> Result<()> {
+    let (it, rounds, jobs) = (Estate::new(2).await?, Worker::default(), Worker::default());
+    let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[0].transient_peer());
+    let (slow, own) = (give(&carol, &carol.host(jobs.clone()), &it.alice).await?, dave.host(Worker::default()));
+    dave.spawn(async move { own.find(100_000, &own).oneway().work(0, Bytes::new()) }).await??;
+    carol.host(rounds.clone()).oneway().work_for_ever(100)?;
+    let sending = async {
+        // These would keep her behind.
+        for _ in 0..25 {
+            slow.oneway().work(2_500, Bytes::new())?;
+            sleep(2 * SECOND).await;
+        }
+        Result::<()>::Ok(())
+    };
+    let (sent, moved) = tokio::join!(sending, it.send(&carol, 1));
+    let before = rounds.done();
+    sleep(20 * SECOND).await;
+    assert_eq!((sent, moved.is_ok(), jobs.done(), rounds.done() > before), (Ok(()), false, 25, true));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_stays_awaited_from_one_promise_or_facet_to_the_next() -> Result<()> {
+    for is_neighbour in [true, false] {
+        let (it, jobs) = (Estate::new(2).await?, Worker::default());
+        let carol = it.nodes[0].peer("carol").await?;
+        let dave = if is_neighbour { it.nodes[0].transient_peer() } else { it.network.peer().await };
+        let worker = give(&carol, &carol.host(jobs.clone()), &dave).await?;
+        let [(first, to_second), (second, to_facet), (last, to_worker)] =
+            [(); 3].map(|()| grano::Promise::<Worker>::pending());
+        let facet = dave.host(Facet(last.into_ref()));
+        let outer = dave.host(Facet(facet.clone().cast()));
+        let _tidying = (outer.tidy(15_000), facet.tidy(20_000));
+        dave.spawn(async move { first.oneway().work(0, Bytes::new()) }).await??;
+        let resolving = async {
+            sleep(5 * SECOND).await;
+            to_second.resolve(Ok(second.into_ref()));
+            sleep(5 * SECOND).await;
+            to_facet.resolve(Ok(outer.cast()));
+            sleep(15 * SECOND).await;
+            to_worker.resolve(Ok(worker));
+        };
+        tokio::join!(it.send(&carol, 1), resolving).0?;
+        assert_eq!(jobs.done(), 1, "{is_neighbour}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_who_hold_each_others_objects_and_have_facets_can_move_at_once() -> Result<()> {
+    let it = Estate::new(3).await?;
+    let (carol, dave, mut held) = (it.nodes[0].peer("carol").await?, it.nodes[2].peer("dave").await?, Vec::new());
+    for (host, holder) in [(&carol, &dave), (&dave, &carol)] {
+        held.push(give(host, &host.host(Facet(host.host(Worker::default()))), holder).await?);
+    }
+    let both = async { tokio::try_join!(it.send(&carol, 1), it.send(&dave, 1)) };
+    tokio::time::timeout(2 * SECOND, both).await.expect("neither waits for the other").map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hand_back_ends_though_there_is_always_a_promise_that_outlasts_the_grace() -> Result<()> {
+    let (it, jobs) = (Estate::new(1).await?, Worker::default());
+    let ((guest, finish_work), dave) = (guest_of(&it.nodes[0]), it.nodes[0].transient_peer());
+    let directory = give(&it.alice, &it.alice.host(Worker::default()), &dave).await?;
+    let (guests, daves) = (give(&guest, &guest.host(jobs.clone()), &dave).await?, dave.host(Worker::default()));
+    directory.find(60_000, &guests).oneway().work(0, Bytes::new())?;
+    let sending = async {
+        while directory.find(60_000, &daves).oneway().work(0, Bytes::new()).is_ok() {
+            sleep(SECOND).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = sending => panic!("a bystander was refused"),
+        ended = tokio::time::timeout(90 * SECOND, finish_work()) => ended.expect("its second try ends"),
+    }
+    assert_eq!(jobs.done(), 1);
+    Ok(())
 }

@@ -313,7 +313,7 @@ async fn a_move_loses_no_send_that_a_neighbour_has_made_on_a_promise() -> Result
     let shelf = dave.open::<Shelf>(&ticket).await?;
     dave.spawn(async move { promise.oneway().bump() }).await??;
     tokio::try_join!(it.send(&carol, 1), async {
-        sleep(Duration::from_secs(3)).await;
+        sleep(Duration::from_secs(20)).await;
         resolver.resolve(Ok(shelf));
         Ok(())
     })?;

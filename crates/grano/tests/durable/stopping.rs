@@ -901,18 +901,14 @@ async fn a_neighbours_send_on_a_slow_promise_holds_no_call_of_a_move() -> Result
     found.oneway().credit(Bytes::new())?;
     let bystander = give(&guest, &guest.host(Account::default()), &carol).await?;
     tokio::join!(finish_work(), async {
-        for _ in 0..3 {
+        for _ in 0..100 {
             let call = bystander.count();
             tokio::time::sleep(Duration::from_secs(1)).await;
             assert_eq!(call.now_or_never(), Some(Ok(())), "it serves");
         }
         drop(closed);
     });
-    guest.raw().vat().remove_peer(guest.raw());
-    assert_eq!(
-        (Ref::flush(&found).await.map_err(|it| it.lost().not_started), wallet.0.load(SeqCst)),
-        (Err(1), 0)
-    );
+    assert_eq!(wallet.0.load(SeqCst), 1);
     Ok(())
 }
 
