@@ -23,6 +23,7 @@ mod known_hosts;
 mod leaving;
 mod losses;
 mod order;
+mod pause;
 mod roll;
 mod senders;
 mod shares;

@@ -179,7 +179,7 @@ impl Whole<'_> {
 
     /// For a drain that is over.
     pub(super) fn release_senders(&mut self, scope: &Scope) {
-        self.open_senders_of(&scope.extent, Opening::All, scope.step == Step::Cut);
+        self.open_senders_of(&scope.extent, Opening::All, scope.step == Step::Cut || scope.extent.has_moved());
         self.shut_loans_of(&scope.extent, false);
     }
 

@@ -111,7 +111,7 @@ pub(crate) struct Scope {
     /// A move's hold starts no more one-way messages from other nodes. Its direct senders have finished before it, so
     /// those were on a promise or behind a facet, and there may be no end to them.
     pub is_closed: bool,
-    /// It is waiting for earlier messages on promises or at facets, and refuses nobody.
+    /// It is waiting for earlier messages on promises or at facets, or has paused. So it ends no loop.
     pub only_waits: bool,
     /// The tenants that have stayed behind. They take no new one-way messages.
     pub laggards: BTreeSet<Option<PeerId>>,

@@ -17,7 +17,7 @@ use crate::durable::fleet::requests::{self, FLEET};
 use crate::durable::fleet::seeds::{self, ANNOUNCE};
 use crate::durable::leadership::group::{Group, Groups};
 use crate::durable::leadership::hand_over::{PUT_OFF, hear_put_off};
-use crate::durable::leadership::quorum::{OUTLOOK, PLAN};
+use crate::durable::leadership::quorum::{OUTLOOK, PAUSE, PLAN};
 use crate::durable::leadership::vigil::{self, Vigils};
 use crate::durable::leadership::{peers, removal, stays};
 use crate::durable::moves::{LOST, hear_of_losses};
@@ -37,7 +37,7 @@ const RENEW: &str = "renew";
 const LACKS_TENANT: &str = "lacks_tenant";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 21] = [
+const METHODS: [&str; 22] = [
     FLEET,
     GREET,
     ANNOUNCE,
@@ -57,6 +57,7 @@ const METHODS: [&str; 21] = [
     PUT_OFF,
     OUTLOOK,
     PLAN,
+    PAUSE,
     LOST,
     LACKS_TENANT,
 ];
@@ -214,7 +215,15 @@ impl NodeBootstrap {
 
     fn outlook(&self, from: Option<PublicKey>) -> Result<Payload> {
         let shared = from.and_then(|from| self.groups.values().find(|group| stays::is_member(group, from)));
-        data::encode(&shared.and_then(|group| group.services.core.outlook()))
+        data::encode(&shared.and_then(|_| self.groups.outlook()))
+    }
+
+    async fn pause(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
+        let [home] = arguments(&call)?;
+        let group = self.groups.get(&PublicKey(fixed(home)?));
+        let group = group.filter(|group| from.is_some_and(|caller| stays::is_member(group, caller)));
+        let pausing = group.ok_or_else(not_a_member)?.pause();
+        data::encode(&self.own().services.finish(async { Ok(pausing.await) }).await?)
     }
 
     async fn fleet(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
@@ -311,6 +320,7 @@ impl Servant for NodeBootstrap {
                 LOST => hear_of_losses(&self.own().services.core, from, &call.payload),
                 OUTLOOK => self.outlook(from),
                 PLAN => self.plan(from),
+                PAUSE => self.pause(from, call.payload).await,
                 IS_CHANGING_HANDS => self.is_changing_hands(&call.payload),
                 LACKS_TENANT => self.lacks_tenant(&call.payload),
                 ADDRESSES => self.addresses(&call.payload),

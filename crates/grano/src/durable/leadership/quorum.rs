@@ -1,21 +1,34 @@
 //! When a whole cluster stops, its idle members stay for those that still have work. Without a majority that work
 //! could neither start nor be saved. Nor has a reference anywhere to follow to, so each member first asks who stays.
+//!
+//! A member whose stop takes the majority from a server that stays has that pause first.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use grano_ledger::Member;
+use grano_ledger::{GroupStatus, Member};
 use grano_vat::{Contact, PublicKey};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::data;
+use crate::durable::leadership::group::{Group, Groups};
 use crate::durable::{Durable, Services, contact, records};
 use crate::tickets::requests::request;
+use crate::wait::{finish, until};
 
 /// From a member that is stopping to one that serves. Replies whether that is stopping too, unless it has no work.
 pub(in crate::durable) const OUTLOOK: &str = "outlook";
 /// From a member that is stopping to the others. Replies with a [`Plan`].
 pub(in crate::durable) const PLAN: &str = "plan";
+/// From a member that is stopping to the server of a ledger that needs its vote. Replies once that has paused.
+pub(in crate::durable) const PAUSE: &str = "pause";
+/// How long the holders of references that follow take to reach a keeper that has taken over. They accept messages meanwhile.
+const FOR_FOLLOWERS: Duration = Duration::from_millis(1500);
+/// A pause ends after this long if its ledger has kept a majority after all.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// Calls go on in a pause, so there may always be a save.
+const FOR_SAVES: Duration = Duration::from_secs(2);
 /// How much later another member's stop may begin.
 const SKEW: Duration = Duration::from_millis(500);
 const ASK_EVERY: Duration = Duration::from_millis(50);
@@ -31,6 +44,10 @@ pub(in crate::durable) enum Plan {
     Staying,
 }
 
+fn has_majority(plans: &[Plan], members: usize) -> bool {
+    2 * plans.iter().filter(|it| **it != Plan::Stopping).count() > members
+}
+
 impl Services {
     pub(in crate::durable) fn plan(&self) -> Plan {
         match (self.core.is_stopping(), self.ledger.is_draining()) {
@@ -38,6 +55,42 @@ impl Services {
             (false, true) => Plan::Draining,
             (false, false) => Plan::Staying,
         }
+    }
+}
+
+impl Group {
+    /// Present while holders may be on their way to this node, which has just taken the ledger over.
+    fn followers_due(&self) -> Option<Instant> {
+        let due = self.leased().filter(|_| !self.is_own())?.began + FOR_FOLLOWERS;
+        (Instant::now() < due).then_some(due)
+    }
+
+    /// Finishes the one-way messages that have been accepted for its tenants, and has new ones refused until its term ends.
+    pub(in crate::durable) async fn pause(self: Arc<Self>) {
+        let Some(term) = self.leased() else { return };
+        sleep_until(self.followers_due().unwrap_or_else(Instant::now)).await;
+        tracing::info!(home = %self.home, "a member is stopping, without which this ledger has no majority");
+        let tenants = Vec::from_iter(self.peers().iter().map(|peer| peer.raw().clone()));
+        let mut drain = self.services.core.begin_pause(term.tenure.clone(), &tenants);
+        finish(&mut drain, |_| term.is_ended()).await;
+        let _ = timeout(FOR_SAVES, until(|| !drain.is_saving())).await;
+        tokio::spawn(async move {
+            let end = Instant::now() + LONGEST_PAUSE;
+            until(|| term.is_ended() || Instant::now() >= end && self.is_leased(&term)).await;
+            drop(drain);
+        });
+    }
+}
+
+impl Groups {
+    /// See [`grano_vat::Vat::outlook`].
+    pub(in crate::durable) fn outlook(&self) -> Option<bool> {
+        let core = &self.own.services.core;
+        core.outlook().or_else(|| self.followers_due().filter(|_| !core.has_stopped_work()).map(|_| false))
+    }
+
+    fn followers_due(&self) -> Option<Instant> {
+        self.values().filter_map(|group| group.followers_due()).max()
     }
 }
 
@@ -49,6 +102,9 @@ impl Durable {
         let Services { core, ledger, key, .. } = &*self.services;
         core.announce_stop();
         let has_keepers = ledger.status().first().is_some_and(|own| own.members.len() > 1);
+        if let Some(due) = self.groups.followers_due() {
+            sleep_until(due).await;
+        }
         if !has_keepers || !core.has_followers() {
             return false;
         }
@@ -59,8 +115,7 @@ impl Durable {
             let (count, others) =
                 (members.len(), members.into_iter().map(contact).filter(|it| it.key != *key));
             let plans = join_all(others.map(|member| self.plan_of(member))).await;
-            plans.contains(&Plan::Staying)
-                && 2 * plans.iter().filter(|it| **it != Plan::Stopping).count() > count
+            plans.contains(&Plan::Staying) && has_majority(&plans, count)
         };
         !join_all(served.into_iter().map(|it| has_successor(it.members))).await.contains(&false)
     }
@@ -77,16 +132,37 @@ impl Durable {
     pub async fn stay_for_others(&self, began: Instant) {
         let core = &self.services.core;
         let (end, mut lingering) = (began + core.config().grace + FOR_THE_END, None);
+        // Their work may be waiting for calls here, which will never start.
+        let mut linger = || lingering.get_or_insert_with(|| core.linger(&self.system, self.members(), Vec::new()))();
+        let mut has_asked_for_pauses = false;
         while Instant::now() < end {
-            let outlooks = join_all(self.other_servers().map(|server| self.outlook_of(server))).await;
+            let outlooks = join_all(self.other_servers().map(|(_, server)| self.outlook_of(server))).await;
             if outlooks.contains(&Some(true)) {
-                // Their work may be waiting for calls here, which will never start.
-                lingering.get_or_insert_with(|| core.linger(&self.system, self.members(), Vec::new()))();
-            } else if !outlooks.contains(&Some(false)) || began.elapsed() >= SKEW {
+                linger();
+            } else if !outlooks.contains(&Some(false)) || has_asked_for_pauses {
                 return;
+            } else if began.elapsed() >= SKEW {
+                has_asked_for_pauses = true;
+                let needy = join_all(self.other_servers().map(|it| self.if_needed_by(it))).await;
+                let pauses = needy.into_iter().flatten().map(async |(home, server)| {
+                    let _ = timeout_at(end, self.services.call_node(&server, request(PAUSE, &[&home.0]))).await;
+                });
+                let mut pauses = std::pin::pin!(join_all(pauses));
+                while timeout(ASK_EVERY, &mut pauses).await.is_err() {
+                    linger();
+                }
+                continue;
             }
             sleep(ASK_EVERY).await;
         }
+    }
+
+    /// The home and the server of a ledger, if that would have no majority without this node.
+    async fn if_needed_by(&self, (ledger, server): (GroupStatus, Contact)) -> Option<(PublicKey, Contact)> {
+        let count = ledger.members.len();
+        let others = ledger.members.into_iter().map(contact).filter(|it| it.key != self.services.key);
+        let plans = join_all(others.map(|member| self.plan_of(member))).await;
+        (!has_majority(&plans, count)).then_some((PublicKey(ledger.home.0), server))
     }
 
     fn members(&self) -> Vec<PublicKey> {
@@ -94,11 +170,13 @@ impl Durable {
         ledgers.flat_map(|ledger| ledger.members).map(|member| contact(member).key).collect()
     }
 
-    fn other_servers(&self) -> impl Iterator<Item = Contact> {
+    fn other_servers(&self) -> impl Iterator<Item = (GroupStatus, Contact)> {
         let ledgers = self.services.ledger.status().into_iter().filter(|ledger| ledger.leader.is_some());
-        let servers =
-            ledgers.filter_map(|it| it.members.into_iter().find(|member| Some(member.id) == it.serving));
-        servers.map(contact).filter(|server| server.key != self.services.key)
+        let with_server = |it: GroupStatus| {
+            let server = contact(it.members.iter().find(|member| Some(member.id) == it.serving)?.clone());
+            (server.key != self.services.key).then_some((it, server))
+        };
+        ledgers.filter_map(with_server)
     }
 
     async fn outlook_of(&self, server: Contact) -> Option<bool> {

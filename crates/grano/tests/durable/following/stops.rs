@@ -72,51 +72,50 @@ async fn a_cluster_whose_nodes_all_get_a_signal_loses_nothing() -> Result<()> {
     Ok(())
 }
 
-/// It finds that no majority would be left. If the other keeper stopped second, nobody could save any more.
+/// Whichever takes the majority away first has the server finish, or is the server.
 #[tokio::test(start_paused = true)]
-async fn a_cluster_that_stops_in_turn_loses_nothing_if_the_second_is_the_keeper_that_serves() -> Result<()> {
-    let mut it = Ring::start().await?;
-    let ticket = it.grant::<Diary>("diary").await?.into_ticket();
-    let diary = it.alice.open::<Diary>(&ticket).await?;
-    let accepted = sending(&diary, async {
-        sleep(SECOND).await;
-        let (first, ()) = tokio::join!(it.node(0).shutdown(), sleep(3 * SECOND));
-        let server = it.server().expect("a keeper has taken over");
-        let (second, third) = tokio::join!(it.node(server).shutdown(), async {
-            sleep(3 * SECOND).await;
-            it.node(3 - server).shutdown().await
-        });
-        assert!([first, second, third].concat().is_empty());
-        sleep(30 * SECOND).await;
-    })
-    .await;
-    assert_eq!(Ref::broken(&diary).await.lost().total(), 0);
-    assert_eq!(it.lines_after_restart(&ticket).await?, accepted);
+async fn a_cluster_that_stops_in_turn_loses_nothing_in_any_order_and_with_any_gap() -> Result<()> {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    // With no gap, each stops as soon as the last has ended.
+    let gaps = [None, Some(600), Some(1_000), Some(3_000)];
+    for (order, gap) in orders.into_iter().flat_map(|order| gaps.map(|gap| (order, gap))) {
+        let mut it = Ring::start().await?;
+        let ticket = it.grant::<Diary>("diary").await?.into_ticket();
+        let (diary, turn) = (it.alice.open::<Diary>(&ticket).await?, tokio::sync::Mutex::new(()));
+        let stop = async |place: usize| {
+            sleep(SECOND + Duration::from_millis(gap.unwrap_or(1) * place as u64)).await;
+            let _turn = if gap.is_none() { Some(turn.lock().await) } else { None };
+            it.node(order[place]).shutdown().await
+        };
+        let case = format!("{order:?} with {gap:?} ms");
+        let accepted = sending(&diary, async {
+            assert!(join_all((0..3).map(stop)).await.concat().is_empty(), "{case}");
+            sleep(40 * SECOND).await;
+        })
+        .await;
+        assert_eq!(Ref::broken(&diary).await.lost().total(), 0, "{case}");
+        assert_eq!(it.lines_after_restart(&ticket).await?, accepted, "{case}");
+    }
     Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_a_stop_of_the_whole_cluster_loses_is_the_last_and_is_counted() -> Result<()> {
-    for delays in [[0, 0, 0], [0, 20, 40], [0, 400, 400], [400, 0, 0], [0, 3000, 6000], [6000, 3000, 0]] {
-        let mut it = Ring::start().await?;
-        let ticket = it.grant::<Diary>("diary").await?.into_ticket();
-        let diary = it.alice.open::<Diary>(&ticket).await?;
-        let stop = async |index: usize| {
-            sleep(SECOND + Duration::from_millis(delays[index])).await;
-            it.node(index).shutdown().await
-        };
-        let mut unfinished = Vec::new();
-        let accepted = sending(&diary, async {
-            unfinished = join_all((0..3).map(stop)).await.concat();
-            sleep(40 * SECOND).await;
-        })
-        .await;
-        let (lost, lines) = (Ref::broken(&diary).await.lost(), it.lines_after_restart(&ticket).await?);
-        let missing = (accepted.len() - lines.len()) as u64;
-        assert_eq!(lines, accepted[..lines.len()], "{delays:?}");
-        let reported = lost.total() + unfinished.iter().map(|it| it.messages as u64).sum::<u64>();
-        assert!((lost.not_started..=reported).contains(&missing), "{delays:?}: {missing}, {lost:?}");
-    }
+async fn a_home_whose_keepers_stop_refuses_one_way_messages_and_takes_them_again_once_one_is_back() -> Result<()> {
+    let mut it = Ring::start().await?;
+    let diary = it.open(&it.alice, "diary").await?;
+    let mut accepted = sending(&diary, async {
+        for index in [1, 2] {
+            assert!(it.node(index).shutdown().await.is_empty());
+        }
+        assert_eq!(diary.oneway().write("alice", 0).unwrap_err().kind(), ErrorKind::Overloaded);
+        it.nodes[2] = None;
+        it.start_node(2).await.unwrap();
+        sleep(20 * SECOND).await;
+    })
+    .await;
+    let diary = it.open(&it.alice, "diary").await?;
+    accepted.extend(diary.oneway().write("alice", 0).map(|()| 0));
+    assert_eq!((accepted.last(), numbers_of(&diary.lines().await?, "alice")), (Some(&0), accepted.clone()));
     Ok(())
 }
 
