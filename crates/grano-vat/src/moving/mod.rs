@@ -15,5 +15,6 @@ pub(crate) use self::neighbours::Neighbours;
 pub use self::neighbours::Parked;
 pub use self::passes::{Crossed, Holders, Way};
 pub(crate) use self::successor::latest;
+pub(crate) use self::successor::Fleet;
 pub use self::successor::{Follow, MovedLane};
 pub(crate) use self::twins::Twin;

@@ -17,6 +17,9 @@ use crate::wait::{either, until};
 /// Shows a holder's passes to this host, at the address that it has given.
 pub type Follow = fn(holder: Arc<Peer>, host: PublicKey, address: &[u8], Vec<MovedLane>);
 
+/// See [`Vat::know_fleet`].
+pub(crate) type Fleet = Box<dyn Fn(&PublicKey) -> bool + Send + Sync>;
+
 /// A holder's references to one object that has moved. Dropping this breaks them.
 pub struct MovedLane {
     /// What [`Cap::lasting_identity`] gives for them.
@@ -63,6 +66,12 @@ impl Drop for MovedLane {
 }
 
 impl Vat {
+    /// Says which nodes its operator runs too. Others here may wait long behind the messages of a tenant who has left one
+    /// of those. It is asked under a worker's lock.
+    pub fn know_fleet(&self, has: impl Fn(&PublicKey) -> bool + Send + Sync + 'static) {
+        let _ = self.fleet.set(Box::new(has));
+    }
+
     /// Without this, its imports break at a move.
     pub fn follow_moves_with(&self, follow: Follow) {
         *self.follow.lock() = Some(follow);

@@ -106,6 +106,24 @@ async fn an_old_home_counts_what_it_could_not_deliver_and_tells_the_new_one() ->
     Ok(())
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_host_in_the_old_homes_fleet_keeps_those_messages_and_her_recipient_waits() -> Result<()> {
+    let (it, doc) = (Estate::new(3).await?, Doc::default());
+    let (carol, bob) = (it.nodes[0].peer("carol").await?, it.network.peer().await);
+    let held = offer(&it.nodes[2].transient_peer(), &doc, &carol).await?;
+    held.oneway().append(12_000u32, None::<Bytes>)?;
+    held.oneway().append(0u32, None::<Bytes>)?;
+    let his = give(&carol, &held, &bob).await?.append(0u32, None::<Bytes>);
+    it.send(&carol, 1).await?;
+    it.network.cut(&it.nodes[0], &it.nodes[1]);
+    sleep(300_000 * MILLISECOND).await;
+    assert_eq!(doc.started(), 1);
+    it.network.heal();
+    his.await?;
+    assert_eq!((doc.started(), it.nodes[0].stats().one_way_lost.total()), (3, 0));
+    Ok(())
+}
+
 /// They cannot be piped, so they wait at their sender until the answer comes.
 #[tokio::test(start_paused = true)]
 async fn large_messages_on_a_neighbours_answer_start_or_are_counted() -> Result<()> {
