@@ -223,7 +223,7 @@ impl NodeBootstrap {
         let group = self.groups.get(&PublicKey(fixed(home)?));
         let group = group.filter(|group| from.is_some_and(|caller| stays::is_member(group, caller)));
         let pausing = group.ok_or_else(not_a_member)?.pause();
-        data::encode(&self.own().services.finish(async { Ok(pausing.await) }).await?)
+        data::encode(&self.own().services.finish(pausing).await?)
     }
 
     async fn fleet(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use grano_ledger::{GroupStatus, Member};
-use grano_vat::{Contact, PublicKey};
+use grano_vat::{Contact, PublicKey, Result};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::data;
 use crate::durable::leadership::group::{Group, Groups};
+use crate::durable::leadership::term::moved;
 use crate::durable::{Durable, Services, contact, records};
 use crate::tickets::requests::request;
 use crate::wait::{finish, until};
@@ -66,8 +67,8 @@ impl Group {
     }
 
     /// Finishes the one-way messages that have been accepted for its tenants, and has new ones refused until its term ends.
-    pub(in crate::durable) async fn pause(self: Arc<Self>) {
-        let Some(term) = self.leased() else { return };
+    pub(in crate::durable) async fn pause(self: Arc<Self>) -> Result<()> {
+        let term = self.leased().ok_or_else(moved)?;
         sleep_until(self.followers_due().unwrap_or_else(Instant::now)).await;
         tracing::info!(home = %self.home, "a member is stopping, without which this ledger has no majority");
         let tenants = Vec::from_iter(self.peers().iter().map(|peer| peer.raw().clone()));
@@ -79,6 +80,7 @@ impl Group {
             until(|| term.is_ended() || Instant::now() >= end && self.is_leased(&term)).await;
             drop(drain);
         });
+        Ok(())
     }
 }
 
