@@ -58,7 +58,13 @@ impl Pending {
     }
 
     pub(crate) fn admit_unsent(&self, duty: Duty) -> Result<Option<UnsentSend>> {
-        self.session().map_or(Ok(None), |session| session.admit_unsent(duty))
+        let Some(session) = self.session() else { return Ok(None) };
+        // It may follow, and its host awaits an open certificate's recipient. A shut one refuses by itself.
+        let is_spared = || session.spares_followers.load(SeqCst) && !session.local.owed.has_cut();
+        match self.is_redemption && is_spared() {
+            true => Ok(Some(UnsentSend::new(session))),
+            false => session.admit_unsent(duty),
+        }
     }
 
     /// Counts the one-way messages that its new route has not taken.

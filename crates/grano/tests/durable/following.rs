@@ -515,20 +515,33 @@ async fn a_call_that_is_running_at_the_cut_is_interrupted_and_its_reference_work
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_dead_holder_does_not_hold_a_move_up_and_one_that_was_paused_catches_up() -> Result<()> {
+async fn a_move_waits_for_a_holder_who_was_paused_and_she_catches_up() -> Result<()> {
     let it = Ring::start().await?;
     let diary = it.open(&it.alice, "diary").await?;
     let broken = tokio::spawn(diary.broken());
     it.network.isolate(&it.alice);
     diary.oneway().write("alice", 0)?;
-    let began = Instant::now();
-    it.leave(Change::Move).await?;
-    assert!(began.elapsed() < SECOND, "it took {:?}", began.elapsed());
-    sleep(2 * SECOND).await;
-    diary.oneway().write("alice", 1)?;
-    it.network.heal();
+    let healing = async {
+        sleep(3 * SECOND).await;
+        diary.oneway().write("alice", 1).map(|()| it.network.heal())
+    };
+    tokio::try_join!(it.leave(Change::Move), healing)?;
     assert_eq!(numbers_of(&diary.lines().await?, "alice"), [0, 1]);
     assert!(!broken.is_finished());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_holder_delays_a_move_by_a_lease_and_keeps_nobody_else_waiting() -> Result<()> {
+    let it = Ring::start().await?;
+    let (_hers, his) = (it.open(&it.alice, "diary").await?, it.open(&it.bob, "diary").await?);
+    it.network.isolate(&it.alice);
+    let calls = steadily(move |number| {
+        let written = his.oneway().write("bob", number).map(|()| his.lines());
+        async { tokio::time::timeout(SECOND, written?).await.expect("it is served").map(drop) }
+    });
+    tokio::time::timeout(11 * SECOND, it.leave(Change::Move)).await.expect("it ends")?;
+    assert_eq!(calls.await.1, []);
     Ok(())
 }
 

@@ -147,3 +147,23 @@ async fn a_move_waits_for_no_message_to_a_holders_stuck_object_that_is_behind_no
     daves.oneway().work(0, Bytes::new())?;
     tokio::time::timeout(SECOND, it.send(carol, 1)).await.expect("it ends").map(drop)
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stuck_object_behind_a_gate_keeps_only_its_own_senders_shut() -> Result<()> {
+    let Stage { it, carol, jobs, alices, gated, .. } = &Stage::new().await?;
+    let (direct, stuck) = (give(carol, &carol.host(Worker::default()), &it.alice).await?, alices.as_cap().pause());
+    gated.oneway().work(0, Bytes::new())?;
+    let sending = async {
+        sleep(5 * SECOND).await;
+        for _ in 0..30 {
+            direct.oneway().work(0, Bytes::new())?;
+            assert!(gated.oneway().work(0, Bytes::new()).is_err());
+            sleep(SECOND).await;
+        }
+        drop(stuck);
+        Ok(())
+    };
+    tokio::try_join!(it.send(carol, 1), sending)?;
+    assert_eq!(jobs.done(), 2);
+    Ok(())
+}

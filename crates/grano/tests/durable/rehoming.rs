@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::objects::{Note, Shelf, Tally, eventually};
 use crate::parents::{Clip, Sheet};
 use crate::posts::Bureau;
-use crate::senders::send_and_in_the_hold;
+use crate::senders::send_and_after_the_cut;
 use crate::sites::Site;
 use crate::tickets::assert_refused;
 
@@ -172,7 +172,7 @@ async fn a_revocation_at_the_new_home_outlasts_a_gate_that_a_silent_node_holds_a
                 it.network.cut(&carol, &dave);
             }
         };
-        let (carol, moved) = (send_and_in_the_hold(&it, &carol, silence).await?, Instant::now());
+        let (carol, moved) = (send_and_after_the_cut(&it, &carol, silence).await?, Instant::now());
         assert!(carol.revoke(alices.id()).await?);
         assert_eq!(moved.elapsed() > Duration::from_secs(10), is_silent);
         sheet.write().await.unwrap_err();
@@ -189,7 +189,7 @@ async fn a_removal_at_the_new_home_outlasts_a_gate_that_a_silent_node_holds() ->
     let sheet = it.alice.open::<Clip>(alices.ticket()).sheet().await?;
     sheet.write().await?;
     let silence = || [&dave, &it.alice].iter().for_each(|other| it.network.cut(&carol, *other));
-    send_and_in_the_hold(&it, &carol, silence).await?;
+    send_and_after_the_cut(&it, &carol, silence).await?;
     assert!(it.nodes[1].remove_peer("carol").await?);
     sheet.write().await.unwrap_err();
     Ok(())

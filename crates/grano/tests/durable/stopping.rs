@@ -484,10 +484,11 @@ async fn a_move_serves_on_while_another_node_works_off_what_is_behind_its_gate()
         Ok(())
     };
     let meanwhile = async {
-        // The sender is refused once it has stayed behind.
+        // The sender is refused once its gate is shut.
         while payee.oneway().credit(Bytes::new()).inspect(|()| sent.set(sent.get() + 1)).is_ok() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
+        tokio::time::sleep(Duration::from_secs(1)).await;
         account.count().await.inspect(|()| drop(closed))
     };
     tokio::try_join!(bank.nodes[0].drain(), meanwhile, resolving)?;
@@ -1008,7 +1009,7 @@ async fn a_move_serves_on_while_a_send_waits_behind_a_long_method() -> Result<()
 }
 
 #[tokio::test]
-async fn a_move_is_put_off_again_for_a_second_session_that_falls_behind_its_gates() -> Result<()> {
+async fn a_move_waits_for_each_of_two_sessions_that_fall_behind_its_gates() -> Result<()> {
     let (bank, wallet) = (Bank::new().await?, Wallet::default());
     let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
     let (account, slow) = (alice.open::<Account>(&bank.ticket).await?, alice.host(wallet.clone()));
@@ -1026,17 +1027,14 @@ async fn a_move_is_put_off_again_for_a_second_session_that_falls_behind_its_gate
     let (closed, sent) = ([slow.as_cap().pause(), other.as_cap().pause()], Cell::new(2));
     let send =
         |payee: &Ref<Wallet>| payee.oneway().credit(Bytes::new()).inspect(|()| sent.set(sent.get() + 1));
-    send(&first)?;
+    send(&first).and(send(&second))?;
     let meanwhile = async {
-        // Each sender is refused once it has stayed behind.
-        while send(&first).is_ok() {
+        while send(&first).or(send(&second)).is_ok() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        send(&second)?;
-        let [first_closed, _second_closed] = closed;
-        drop(first_closed);
-        while send(&second).is_ok() {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+        for closed in closed {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            drop(closed);
         }
         Ok(())
     };

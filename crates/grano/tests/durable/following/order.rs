@@ -47,23 +47,25 @@ pub(super) async fn a_recipient_does_not_overtake_a_write_that_was_queued_when_h
     Ok(())
 }
 
-/// Alice is not waited for, so her write and Bob's redemption both come during the hold.
+/// A stop that is past its grace holds though Alice has not answered, so her write and Bob's redemption both come during the hold.
 #[tokio::test(start_paused = true)]
 pub(super) async fn a_late_redemption_does_not_overtake_a_write_that_is_left_for_the_next_home() -> Result<()>
 {
     let it = Ring::start().await?;
     let (diary, other) = (it.open(&it.alice, "diary").await?, it.open(&it.bob, "other").await?);
     let reviewer = give(&it.bob, &it.bob.host(Reviewer), &it.alice).await?;
-    let _running = other.never();
-    it.network.mute(it.node(0), &it.alice);
+    other.stall(60_000).await?;
+    other.oneway().write("bob", 0)?;
     let sharing = async {
+        sleep(45 * SECOND).await;
+        it.network.mute(it.node(0), &it.alice);
         sleep(2 * SECOND).await;
         let both = (diary.write("alice", 0), reviewer.review(&diary, 0));
-        Ok(both)
+        sleep(5 * SECOND).await;
+        it.network.heal();
+        both
     };
-    let ((), (written, reviewed)) = tokio::try_join!(it.leave(Change::Move), sharing)?;
-    sleep(SECOND).await;
-    it.network.heal();
+    let (_unfinished, (written, reviewed)) = tokio::join!(it.node(0).shutdown(), sharing);
     written.await?;
     assert!(reviewed.await.is_err());
     assert_eq!(diary.lines().await?, [("alice".into(), 0)]);
