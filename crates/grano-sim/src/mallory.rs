@@ -293,11 +293,7 @@ impl Mallory {
             7 => Frame::Release { export, count: rng.u32(..3) },
             8 => Frame::Credit { session, amount: rng.u32(..) },
             9 => Frame::Backlog { session, object, change: rng.i64(..) >> rng.u32(..64) },
-            10 => Frame::Behind {
-                session,
-                is_fed: rng.bool(),
-                spares_followers: false,
-            },
+            10 => Frame::Behind { session, is_fed: rng.bool(), spares_followers: false },
             11 => Frame::Chunk { upload: rng.u8(..4), first: rng.bool(), bytes },
             12 => Frame::Watch { export },
             13 => Frame::Gone { session, export, object, fault: LIE, is_exact: true },

@@ -47,12 +47,7 @@ impl<H: Host> Link<H> {
         }
     }
 
-    pub(crate) fn on_behind(
-        &mut self,
-        parties: Parties,
-        is_fed: bool,
-        spares_followers: bool,
-    ) {
+    pub(crate) fn on_behind(&mut self, parties: Parties, is_fed: bool, spares_followers: bool) {
         let Some(s) = self.named_session(parties) else { return };
         let warning = self.warnings.warn(s, self.host.now(), spares_followers);
         warning.is_fed = is_fed;

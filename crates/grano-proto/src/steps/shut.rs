@@ -59,7 +59,11 @@ impl<H: Host> Link<H> {
 
     /// Call it every tick.
     pub(crate) fn review_passed_on(&mut self) {
-        let done = self.shutters.passed_on.iter().filter(|&(&id, it)| !it.1.are_awaited() || self.sessions.live(id).is_none());
+        let done = self
+            .shutters
+            .passed_on
+            .iter()
+            .filter(|&(&id, it)| !it.1.are_awaited() || self.sessions.live(id).is_none());
         for (id, number) in done.map(|(&id, it)| (id, it.0)).collect::<Vec<_>>() {
             self.shutters.passed_on.remove(&id);
             if let Some(s) = self.sessions.live(id) {

@@ -40,7 +40,11 @@ impl<H: Host> Link<H> {
     }
 
     fn owing_senders(&self) -> BTreeSet<SessionSlot> {
-        let owing = self.shutters.asking.iter().filter(|(_, it)| (it.unsent > Some(0) || it.awaits_facets) && !it.is_revoked);
+        let owing = self
+            .shutters
+            .asking
+            .iter()
+            .filter(|(_, it)| (it.unsent > Some(0) || it.awaits_facets) && !it.is_revoked);
         owing.map(|(&s, _)| s).collect()
     }
 

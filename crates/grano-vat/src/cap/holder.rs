@@ -10,6 +10,7 @@ use grano_wire::{Error, ErrorKind, Result};
 use crate::cap::{Cap, Gated, Kind};
 use crate::flat;
 use crate::gate::{Entered, Gate, GateSpec, Gates, OnItsWay};
+use crate::owed::count_down;
 use crate::peer::Peer;
 use crate::wait::{either, notify_all};
 
@@ -104,6 +105,17 @@ impl Gated {
     }
 }
 
+impl Drop for Gated {
+    #[inline]
+    fn drop(&mut self) {
+        if let Some(holder) = &self.holder
+            && let Some(host) = self.object.owner()
+        {
+            count_down(&mut host.owed.given_to.lock(), holder.id);
+        }
+    }
+}
+
 impl Cap {
     #[inline]
     pub(crate) fn holder(&self) -> Option<&Arc<Peer>> {
@@ -138,7 +150,7 @@ impl Cap {
     pub(crate) fn held_by(&self, holder: Option<&Arc<Peer>>) -> Cap {
         match (self.object(), holder) {
             (Some(object), Some(holder)) => {
-                object.adopt(holder).owed.given_to.lock().insert(holder.id);
+                *object.adopt(holder).owed.given_to.lock().entry(holder.id).or_default() += 1;
                 let (object, gates, past) = (object.clone(), self.gates().clone(), self.past().clone());
                 let reference = Arc::new(Gated {
                     object,

@@ -46,6 +46,7 @@ impl Account {
             has_had_facet,
             next_asking,
             given_to: Default::default(),
+            promised_forwards: 0.into(),
             cuts: 0.into(),
             lost_sends: Default::default(),
             lost_elsewhere: Default::default(),

@@ -4,11 +4,13 @@
 //! that its neighbours and the holders of its objects have when it begins. A slow one looks like a stuck one, so no
 //! timer ends that wait, and the move gives up with its grace. `first_forwards` is a holder's side.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano_proto::ShutFeeds;
+use grano_proto::{PeerId, ShutFeeds};
 
 use super::steps::{Behind, Drain};
 use crate::owed::{Account, Extent, PATIENCE, Step};
@@ -20,7 +22,7 @@ use crate::workers::Whole;
 pub(super) struct Earlier {
     /// Their age is less than this. It is absent once all have passed.
     age: Option<u32>,
-    /// The neighbours who have held one of its objects, and so ask their own senders.
+    /// The neighbours who hold one of its objects, and so ask their own senders.
     holders: Vec<(Arc<Peer>, ShutFeeds)>,
     /// Present while a move does nothing but wait for the set.
     waiting_since: Option<Duration>,
@@ -31,17 +33,24 @@ pub(super) struct Earlier {
     pub has_outlasted_grace: bool,
 }
 
+impl Whole<'_> {
+    /// The peers that stay, and hold an object that moves.
+    fn holders_of(&self, extent: &Extent) -> BTreeSet<PeerId> {
+        let tenants = if extent.is_stop() { Vec::new() } else { self.peers_of(extent) };
+        let tenants = tenants.into_iter().filter_map(|it| self.host.live_peer(it));
+        let holders = tenants.flat_map(|it| Vec::from_iter(it.owed.given_to.lock().keys().copied()));
+        holders.filter(|&it| !extent.has(Some(it))).collect()
+    }
+}
+
 impl Drain {
     /// Lists those that its neighbours have now.
     pub(super) fn list_earlier(&mut self, state: &Whole<'_>) {
-        let tenants = state.peers_of(&self.extent).into_iter().filter(|_| !self.extent.is_stop());
-        let tenants = tenants.filter_map(|it| state.host.live_peer(it));
-        let holders = BTreeSet::from_iter(tenants.flat_map(|it| it.owed.given_to.lock().clone()));
-        let holders = holders.into_iter().filter(|&it| !self.extent.has(Some(it)));
-        let asking = holders.filter_map(|it| state.host.live_peer(it)).map(|it| {
-            let senders = it.ask_senders_to_facets();
-            (it, senders)
-        });
+        let asking =
+            state.holders_of(&self.extent).into_iter().filter_map(|it| state.host.live_peer(it)).map(|it| {
+                let senders = it.ask_senders_to_facets();
+                (it, senders)
+            });
         self.earlier.holders = asking.collect();
         self.earlier.age = Some(state.host.owed.tokens.rounds.begin());
     }
@@ -64,14 +73,20 @@ impl Drain {
         }
         let (Earlier { age, holders, .. }, extent) = (&mut self.earlier, &*self.extent);
         holders.retain(|(_, senders)| senders.are_awaited());
-        let of = |age| {
-            let behind = move |it: Arc<Account>| {
-                let messages = it.count_earlier(age, |reach| extent.may_be_reached_by(reach));
-                (messages > 0).then(|| Behind { peer: it.peer.and_then(|it| state.host.live_peer(it)), messages })
-            };
-            state.neighbours_of(extent).into_iter().filter_map(behind)
+        let local_holders = LazyCell::new(|| state.holders_of(extent));
+        // A backlog at a facet can be long, and leads here only by a reference or a promise.
+        let may_forward = |it: &Account| {
+            it.promised_forwards.load(SeqCst) > 0
+                || it.has_had_facet.load(SeqCst) && it.peer.is_some_and(|it| local_holders.contains(&it))
         };
-        let mut behind = Vec::from_iter(age.iter().copied().flat_map(of));
+        let mut behind = Vec::new();
+        for (age, it) in
+            age.iter().flat_map(|&age| state.neighbours_of(extent).into_iter().map(move |it| (age, it)))
+        {
+            let messages = it.count_earlier(age, may_forward(&it), |reach| extent.may_be_reached_by(reach));
+            let peer = it.peer.and_then(|it| state.host.live_peer(it));
+            behind.extend((messages > 0).then_some(Behind { peer, messages }));
+        }
         age.take_if(|_| behind.is_empty());
         if behind.is_empty() {
             behind.extend(holders.iter().map(|(peer, _)| Behind { peer: Some(peer.clone()), messages: 1 }));
@@ -82,9 +97,13 @@ impl Drain {
     /// Whether a move is waiting for the set, or for the forwards that a takeover holds. It refuses nobody meanwhile, and
     /// catches up anew afterwards. A stop has no time for that, and catches up at once.
     pub(super) fn only_waits(&mut self, state: &mut Whole<'_>) -> bool {
-        let (now, Extent::Ledger { tenure, .. }) = (state.host.awake, &*self.extent.clone()) else { return false };
+        let (now, Extent::Ledger { tenure, .. }) = (state.host.awake, &*self.extent.clone()) else {
+            return false;
+        };
         let waits = self.scope(state).shut_since.is_none()
-            && (tenure.holds_any_forward() || self.roll.awaits_earlier() || !self.earlier_here(state).is_empty());
+            && (tenure.holds_any_forward()
+                || self.roll.awaits_earlier()
+                || !self.earlier_here(state).is_empty());
         let scope = self.scope(state);
         scope.only_waits = waits;
         if waits && self.earlier.waiting_since.is_none() {

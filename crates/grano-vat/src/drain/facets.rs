@@ -68,7 +68,12 @@ struct ShutFeed(Arc<Account>, Feed, u8);
 impl Unforwarded {
     pub fn new(host: &Arc<Account>, sender: Option<&Arc<Session>>, facet: ObjectId) -> Unforwarded {
         let feed = (sender.map(|it| it.id), facet);
-        Unforwarded(Box::new(Waiting { host: host.clone(), feed, age: host.add_unforwarded(feed), unsent: None }))
+        Unforwarded(Box::new(Waiting {
+            host: host.clone(),
+            feed,
+            age: host.add_unforwarded(feed),
+            unsent: None,
+        }))
     }
 
     /// For one whose method has chosen its target.

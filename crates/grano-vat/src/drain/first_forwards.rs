@@ -45,7 +45,7 @@ impl Peer {
     }
 
     fn has_earlier(&self, age: u32) -> bool {
-        self.owed.count_earlier(age, |reach| reach == Reach::PromisedSend) > 0
+        self.owed.count_earlier(age, true, |reach| reach == Reach::PromisedSend) > 0
     }
 
     /// What the hosts share that have asked since the last began, if any has.

@@ -59,7 +59,8 @@ impl Roll {
 
     /// Begins a pass that shuts the senders of all these.
     pub fn shut(&mut self, tenants: Vec<PeerId>, now: Duration) {
-        *self = Roll { shuts: true, earlier_until: self.earlier_until, ..Roll::new(tenants, self.patience, now) };
+        *self =
+            Roll { shuts: true, earlier_until: self.earlier_until, ..Roll::new(tenants, self.patience, now) };
     }
 
     /// Has the next pass ask every tenant.

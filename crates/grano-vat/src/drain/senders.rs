@@ -71,7 +71,9 @@ impl Drain {
     /// Whether it waits for those who send through gates that it has lent, or through its neighbours' facets.
     pub(super) fn awaits_feeds(&self, state: &mut Whole<'_>) -> bool {
         let scope = self.scope(state);
-        !self.holders.is_empty() || scope.lanes.are_awaited() || scope.feeds.iter().any(ShutFeeds::are_awaited)
+        !self.holders.is_empty()
+            || scope.lanes.are_awaited()
+            || scope.feeds.iter().any(ShutFeeds::are_awaited)
     }
 
     pub(super) fn awaits_silent_holder(&self) -> bool {
@@ -179,7 +181,11 @@ impl Whole<'_> {
 
     /// For a drain that is over.
     pub(super) fn release_senders(&mut self, scope: &Scope) {
-        self.open_senders_of(&scope.extent, Opening::All, scope.step == Step::Cut || scope.extent.has_moved());
+        self.open_senders_of(
+            &scope.extent,
+            Opening::All,
+            scope.step == Step::Cut || scope.extent.has_moved(),
+        );
         self.shut_loans_of(&scope.extent, false);
     }
 

@@ -14,7 +14,7 @@ mod twins;
 pub(crate) use self::neighbours::Neighbours;
 pub use self::neighbours::Parked;
 pub use self::passes::{Crossed, Holders, Way};
-pub(crate) use self::successor::latest;
 pub(crate) use self::successor::Fleet;
+pub(crate) use self::successor::latest;
 pub use self::successor::{Follow, MovedLane};
 pub(crate) use self::twins::Twin;

@@ -621,11 +621,9 @@ impl Play<'_> {
             Step::Backlog(session, own, change) => {
                 Frame::Backlog { session: session.pair(), object: own.object(), change: change.into() }
             }
-            Step::Behind(session, is_fed) => Frame::Behind {
-                session: session.pair(),
-                is_fed,
-                spares_followers: false,
-            },
+            Step::Behind(session, is_fed) => {
+                Frame::Behind { session: session.pair(), is_fed, spares_followers: false }
+            }
             Step::Pace(session, own, ration) => Frame::Pace {
                 session: session.pair(),
                 object: own.map(Own::object),

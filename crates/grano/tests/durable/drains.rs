@@ -224,7 +224,8 @@ async fn a_hand_back_that_is_put_off_says_why_and_tries_again() -> Result<()> {
     bank.nodes[0].undrain();
     let (why, began) = (|| bank.nodes[0].ledger_status().remove(0).put_off, Instant::now());
     bank.serves_until(&account, || why().is_some() && began.elapsed() > 8 * SECOND).await;
-    assert!(why().unwrap().ends_with("tenant \"carol\" has 1 unfinished"), "{:?}", why());
+    // Bob holds her objects, and counts it too.
+    assert!(why().unwrap().contains("tenant \"carol\" has 2 unfinished; node "), "{:?}", why());
     drop(stuck);
     eventually("the home serves", async || bank.is_at_home()).await;
     assert_eq!((jobs.done(), why()), (1, None));

@@ -140,7 +140,8 @@ async fn a_hold_waits_for_late_sends_that_have_yet_to_be_written() -> Result<()>
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_move_waits_for_no_message_to_a_holders_stuck_object_that_is_behind_none_of_its_gates() -> Result<()> {
+async fn a_move_waits_for_no_message_to_a_holders_stuck_object_that_is_behind_none_of_its_gates() -> Result<()>
+{
     let Stage { it, carol, dave, .. } = &Stage::new().await?;
     let other = it.alice.host(Worker::default());
     let (daves, _stuck) = (give(&it.alice, &other, dave).await?, other.as_cap().pause());
@@ -151,7 +152,8 @@ async fn a_move_waits_for_no_message_to_a_holders_stuck_object_that_is_behind_no
 #[tokio::test(start_paused = true)]
 async fn a_stuck_object_behind_a_gate_keeps_only_its_own_senders_shut() -> Result<()> {
     let Stage { it, carol, jobs, alices, gated, .. } = &Stage::new().await?;
-    let (direct, stuck) = (give(carol, &carol.host(Worker::default()), &it.alice).await?, alices.as_cap().pause());
+    let (direct, stuck) =
+        (give(carol, &carol.host(Worker::default()), &it.alice).await?, alices.as_cap().pause());
     gated.oneway().work(0, Bytes::new())?;
     let sending = async {
         sleep(5 * SECOND).await;

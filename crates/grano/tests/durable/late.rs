@@ -77,7 +77,8 @@ async fn send(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_message_that_is_held_up_starts_and_a_move_that_it_outlasts_gives_up_and_says_for_whom() -> Result<()> {
+async fn a_message_that_is_held_up_starts_and_a_move_that_it_outlasts_gives_up_and_says_for_whom()
+-> Result<()> {
     let unaimed = [Delay::Promise, Delay::KnownFacet, Delay::NewFacet, Delay::OutageBeforeFacet]
         .map(|it| [(it, true), (it, false)]);
     for (delay, is_neighbour) in unaimed.into_iter().flatten().chain([(Delay::Outage, false)]) {
@@ -96,7 +97,8 @@ async fn a_message_that_is_held_up_starts_and_a_move_that_it_outlasts_gives_up_a
             };
             let ((moved, took), case) =
                 (tokio::join!(moving, healing).0, format!("{delay:?} of {millis} ms, {is_neighbour}"));
-            assert_eq!((Ref::flush(&reference).await, jobs.done() - before), (Ok(()), 1), "{case}");
+            let lost = Ref::flush(&reference).await.err().map_or(0, |it| it.lost().total());
+            assert_eq!((jobs.done() - before, lost), (1, 0), "{case}");
             assert!(took < Duration::from_millis(millis.min(45_000)) + 2 * SECOND, "{case}: {took:?}");
             assert_eq!(moved.is_ok(), millis < 45_000, "{case}");
             if let Err(why) = moved {
@@ -162,7 +164,10 @@ async fn a_move_ends_beside_a_facet_that_is_kept_busy_by_a_holder_of_its_object(
         }
     };
     let moving = async {
+        // Her first burst outlasts the grace, and any message of it may be for Carol.
         sleep(SECOND).await;
+        assert!(it.send(&carol, 1).await.map(drop).is_err_and(|why| why.message().contains("dave")));
+        sleep(600 * SECOND).await;
         tokio::time::timeout(5 * SECOND, it.send(&carol, 1)).await.expect("it ends")
     };
     tokio::select! {
@@ -176,7 +181,8 @@ async fn a_move_ends_beside_a_facet_that_is_kept_busy_by_a_holder_of_its_object(
 async fn a_move_that_waits_for_an_earlier_message_refuses_nobody_and_ends_no_loop() -> Result<()> {
     let (it, rounds, jobs) = (Estate::new(2).await?, Worker::default(), Worker::default());
     let (carol, dave) = (it.nodes[0].peer("carol").await?, it.nodes[0].transient_peer());
-    let (slow, own) = (give(&carol, &carol.host(jobs.clone()), &it.alice).await?, dave.host(Worker::default()));
+    let (slow, own) =
+        (give(&carol, &carol.host(jobs.clone()), &it.alice).await?, dave.host(Worker::default()));
     dave.spawn(async move { own.find(100_000, &own).oneway().work(0, Bytes::new()) }).await??;
     carol.host(rounds.clone()).oneway().work_for_ever(100)?;
     let sending = async {
@@ -224,7 +230,8 @@ async fn a_message_stays_awaited_from_one_promise_or_facet_to_the_next() -> Resu
 #[tokio::test(start_paused = true)]
 async fn two_who_hold_each_others_objects_and_have_facets_can_move_at_once() -> Result<()> {
     let it = Estate::new(3).await?;
-    let (carol, dave, mut held) = (it.nodes[0].peer("carol").await?, it.nodes[2].peer("dave").await?, Vec::new());
+    let (carol, dave, mut held) =
+        (it.nodes[0].peer("carol").await?, it.nodes[2].peer("dave").await?, Vec::new());
     for (host, holder) in [(&carol, &dave), (&dave, &carol)] {
         held.push(give(host, &host.host(Facet(host.host(Worker::default()))), holder).await?);
     }
@@ -237,7 +244,8 @@ async fn a_hand_back_ends_though_there_is_always_a_promise_that_outlasts_the_gra
     let (it, jobs) = (Estate::new(1).await?, Worker::default());
     let ((guest, finish_work), dave) = (guest_of(&it.nodes[0]), it.nodes[0].transient_peer());
     let directory = give(&it.alice, &it.alice.host(Worker::default()), &dave).await?;
-    let (guests, daves) = (give(&guest, &guest.host(jobs.clone()), &dave).await?, dave.host(Worker::default()));
+    let (guests, daves) =
+        (give(&guest, &guest.host(jobs.clone()), &dave).await?, dave.host(Worker::default()));
     directory.find(60_000, &guests).oneway().work(0, Bytes::new())?;
     let sending = async {
         while directory.find(60_000, &daves).oneway().work(0, Bytes::new()).is_ok() {

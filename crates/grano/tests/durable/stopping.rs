@@ -798,7 +798,8 @@ async fn a_program_that_goes_on_sending_on_promises_does_not_hold_up_a_move() ->
     let began = tokio::time::Instant::now();
     tokio::select! { biased; () = sending => {}, () = finish_work() => {} }
     let (arrived, took) = (wallet.0.load(SeqCst), began.elapsed().as_secs());
-    assert_eq!((arrived, sent > arrived, took), (4, false, 6));
+    // Carol holds an object that moves, so it first waits for one of her answers, and then catches up.
+    assert_eq!((arrived, sent > arrived, took), (26, false, 13));
     Ok(())
 }
 

@@ -51,7 +51,11 @@ impl Router {
 }
 
 /// Alice's reference is behind a gate, so its forwards go on imports that do not follow.
-async fn router(it: &Estate, worker: &Ref<Worker>, ticket: &Ticket) -> Result<(Ref<Router>, impl Sized + use<>)> {
+async fn router(
+    it: &Estate,
+    worker: &Ref<Worker>,
+    ticket: &Ticket,
+) -> Result<(Ref<Router>, impl Sized + use<>)> {
     let dave = it.nodes[2].transient_peer();
     let router = dave.host(Router(give(&it.alice, worker, &dave).await?, dave.open(ticket).await?));
     let (gated, revoker) = Ref::revocable(&router)?;
@@ -68,7 +72,9 @@ pub async fn move_slowly(it: &Estate, carol: &Peer) -> Result<()> {
 #[tokio::test(start_paused = true)]
 async fn forwards_that_wait_for_their_turn_start_wherever_their_target_is_by_then() -> Result<()> {
     // They come before the move or in its hold, and their turn comes before its cut or long after.
-    for (begin, end) in [(0, 70), (10, 15), (10, 70)].map(|(begin, end)| (SECOND / 10 * begin, SECOND / 10 * end)) {
+    for (begin, end) in
+        [(0, 70), (10, 15), (10, 70)].map(|(begin, end)| (SECOND / 10 * begin, SECOND / 10 * end))
+    {
         let (it, carol, ticket) = carols_journal().await?;
         let worker = it.alice.host(Worker::default());
         let (router, _kept) = router(&it, &worker, &ticket).await?;

@@ -135,7 +135,8 @@ impl Durable {
         let core = &self.services.core;
         let (end, mut lingering) = (began + core.config().grace + FOR_THE_END, None);
         // Their work may be waiting for calls here, which will never start.
-        let mut linger = || lingering.get_or_insert_with(|| core.linger(&self.system, self.members(), Vec::new()))();
+        let mut linger =
+            || lingering.get_or_insert_with(|| core.linger(&self.system, self.members(), Vec::new()))();
         let mut has_asked_for_pauses = false;
         while Instant::now() < end {
             let outlooks = join_all(self.other_servers().map(|(_, server)| self.outlook_of(server))).await;
@@ -147,7 +148,8 @@ impl Durable {
                 has_asked_for_pauses = true;
                 let needy = join_all(self.other_servers().map(|it| self.if_needed_by(it))).await;
                 let pauses = needy.into_iter().flatten().map(async |(home, server)| {
-                    let _ = timeout_at(end, self.services.call_node(&server, request(PAUSE, &[&home.0]))).await;
+                    let _ =
+                        timeout_at(end, self.services.call_node(&server, request(PAUSE, &[&home.0]))).await;
                 });
                 let mut pauses = std::pin::pin!(join_all(pauses));
                 while timeout(ASK_EVERY, &mut pauses).await.is_err() {
