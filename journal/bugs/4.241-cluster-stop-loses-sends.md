@@ -19,6 +19,20 @@ That left the last row but one. The keepers stopped first and found the home idl
 
 **Cost.** Such a stop takes 0.5 s longer, during which it serves.
 
-**What is left.** A keeper whose signal comes over 0.5 s late, but before the holders have reached it, still leaves them searching. What they accept meanwhile is counted.
+**Stops in turn, fixed in 0.7.0.** A model testing real processes lost 97 to 168 messages in each of six runs, where 0.5.0 lost none. There were two causes.
+
+- The second node to stop was a keeper that only voted. It left, the server could save no more, and holders went on accepting messages until its term ended.
+- The second had just taken over, and no holder had reached it yet. So it had no followers, and left at once.
+
+A member whose stop takes a ledger's majority now first has its server *pause*: a drain that shuts all senders and finishes their messages, and never cuts. They stay shut until the term ends, or for 10 s if the ledger keeps a majority after all.
+A keeper that has just taken over counts as having work for 1.5 s, and waits that long before it stops or pauses.
+
+| Option | Why not |
+|---|---|
+| A holder accepts nothing once she finds no node that can save | She finds that out late, and has lost what she accepted until then. |
+| The server cuts, and ends its term | If a member comes back in time, nobody serves, or a new term takes messages just before the majority goes. |
+
+That costs such a stop a drain, and up to 2 s to find that another member is down. A holder who takes over 1.5 s to reach a keeper that is stopping too still loses what she has accepted, and counts it.
+The test is `a_cluster_that_stops_in_turn_loses_nothing_in_any_order_and_with_any_gap`, in place of two that allowed the loss.
 
 **Test.** `a_cluster_whose_nodes_all_get_a_signal_loses_nothing`.

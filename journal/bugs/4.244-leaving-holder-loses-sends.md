@@ -7,6 +7,9 @@
 **Fix.** Her hold lasts while she keeps a one-way message in a session that its host has shut. After Moved the message waits on a promise, which a hold waits for already.
 Two tenants that send to each other could hold each other up until the grace ended. So after a second each refuses new messages in that session, and the next hold finishes the earlier ones. The refusal must outlast the hold: when it did not, both moves gave up.
 
-**What is left.** A holder who does not answer Shut within 0.5 s, and has made her cut by then, can still lose what is on its way. Her reference counts it.
+**The rest, in 0.7.0.** A holder who did not answer Shut within 0.5 s, and had made her cut by then, still lost what was on its way. A host now waits for every holder's answer, or the end of her session. `durable/two_moves.rs` shows it.
+So a dead holder delays a move by a lease, though all her references follow. The first question finds her, while nobody is refused.
+
+That moved the Shut by a round trip, and showed an older race: a session that was shut refused a one-way message on a hand-off that had been made just before. The host awaits such a recipient anyway, so it is now accepted if followers are spared.
 
 **Tests.** `a_holder_that_stops_while_its_messages_wait_delivers_them`, `a_holder_that_moves_while_its_messages_wait_delivers_them` and `two_that_send_to_each_other_can_move_at_once`.

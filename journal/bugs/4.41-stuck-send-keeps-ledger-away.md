@@ -18,3 +18,5 @@ The move cannot know that it need not wait: the answer may name an object that m
 A traced run of the audit, short of cores, showed tries that held calls for 15 to 35 s while local work trickled on, and were then put off for promises. That was not shortened.
 
 **Since closed,** when [a stop came to count its work](../a-stop-counts-its-work.md).
+
+**Open again in 0.7.0,** as the price of [losing no earlier message](../a-move-waits-for-earlier-messages.md). It now reaches holders on other nodes, and a holder's facet whose backlog outlasts the grace. The move refuses nobody meanwhile, and names the peer or her node.

@@ -66,3 +66,15 @@ The expected failure asked that the call run, which the section above shows to b
 **The three of 100 kB.** The guess was that the overdue session had lost them. A staged run needs no fault at all: a neighbour takes 50 ms or more to answer with the leaving tenant's object, and all three are lost.
 A small message is piped, so it waits at the host, where the move sees it. A large one waits at its sender, on an answer of a tenant that stays and so is not shut. It is thus the first case above, a promise that settles after the cut, and all three now count as `not_started`.
 The original run was not kept, so this is a cause that suffices, and may not have been its only one. The test is `large_messages_on_a_neighbours_answer_start_or_are_counted`.
+
+## Reopened, and fixed in 0.7.0
+
+**Found by** a model that read the tests which had been turned round, and ran their cases on real processes. With no fault, a move lost ten forwards of ten though their target followed, and any message that was on a promise or at a facet for over 4 s. 0.5.0 lost neither.
+
+**Causes.** A forward behind a gate goes on an import that does not follow. `Forward::route_later` chose that before it waited for its turn, for room and for a takeover. And every wait for such messages had a timer.
+
+**Fix.** The route is chosen again if the target has moved during a wait. A one-way forward that its target's host is not waiting for waits the move out. [A move waits for a fixed set](../a-move-waits-for-earlier-messages.md) with no timer.
+
+**Tests.** `durable/waiting_forwards.rs` and `durable/late.rs`.
+
+**Cost.** [4.41](4.41-stuck-send-keeps-ledger-away.md) is back. Messages outside the set are still lost and counted, for the reasons above.

@@ -27,3 +27,9 @@ An old home that is stopping still drops them when the lease runs out, and count
 
 **They are now counted.** To deliver without a lease could run a message of a tenant who has been removed, so the drop stays. The old home [counts](../senders-count-starts.md) them, and tells her new host for up to an hour, with a secret that only her hosts have.
 It does not repeat a call that may have run, so she is told at most once. An old home that stops first only logs them. The test is `an_old_home_counts_what_it_could_not_deliver_and_tells_the_new_one` in `durable/lost_sends.rs`.
+
+## Within a fleet they are kept
+
+A model testing real processes lost five messages of five in a cut of 30 s. A host now keeps them for the whole ten minutes if the old home is in its own fleet, and her recipients wait. The test is `a_host_in_the_old_homes_fleet_keeps_those_messages_and_her_recipient_waits`.
+
+**Still open for a host outside the fleet.** It cannot tell an old home from a holder who hands the object to her victim and sends Suspend. It must then drop her messages, let the recipient overtake them, or let any holder stall another for ten minutes. It still drops them after a lease, and they are counted.

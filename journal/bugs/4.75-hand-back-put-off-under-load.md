@@ -39,3 +39,6 @@ The same run shows a second thing. That try refused *calls* to the ledger's save
 The checker follows the manual, and found 34 needless failures. It passes such refusals within 25 s of a fault, and in the 9 s before a hand-back that succeeds, so they show only in a long try. Neither the checker nor the manual has been changed.
 
 **The outside check sees slow hand-backs on idle cores too,** where facets forward on saved references. [Its entry](../checked-from-outside-for-0.6.0.md#slow-hand-backs) has the runs. No expected failure stages that.
+
+**In 0.7.0** a drain [sends no Flush](../asking-gates-in-place-of-a-flush.md), so neither a stranger's stuck object nor its own hold keeps it waiting. The tests are in `durable/hold_and_gates.rs`.
+It also [refuses nobody](../a-move-waits-for-earlier-messages.md) while it waits for the forwards that a takeover holds.
