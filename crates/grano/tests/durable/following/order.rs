@@ -52,10 +52,10 @@ pub(super) async fn a_recipient_does_not_overtake_a_write_that_was_queued_when_h
 pub(super) async fn a_late_redemption_does_not_overtake_a_write_that_is_left_for_the_next_home() -> Result<()>
 {
     let it = Ring::start().await?;
-    let (diary, other) = (it.open(&it.alice, "diary").await?, it.open(&it.bob, "other").await?);
+    let diary = it.open(&it.alice, "diary").await?;
     let reviewer = give(&it.bob, &it.bob.host(Reviewer), &it.alice).await?;
-    other.stall(60_000).await?;
-    other.oneway().write("bob", 0)?;
+    let busy = it.node(0).transient_peer().host(crate::drains::Worker::default());
+    busy.oneway().work(60_000, grano::Bytes::new())?;
     let sharing = async {
         sleep(45 * SECOND).await;
         it.network.mute(it.node(0), &it.alice);
