@@ -29,6 +29,8 @@ pub(super) struct Earlier {
     /// When that last ended, if it had taken long.
     long_wait_ended: Option<Duration>,
     has_caught_up: bool,
+    /// It has a whole grace to catch up in, or each try might spend too much of that on its set.
+    pub is_later_try: bool,
     /// It has given up for the set, which has passed since.
     pub has_outlasted_grace: bool,
 }
@@ -100,10 +102,10 @@ impl Drain {
         let (now, Extent::Ledger { tenure, .. }) = (state.host.awake, &*self.extent.clone()) else {
             return false;
         };
+        // A holder also counts its tenants' own messages on her answers, which are best caught up with at once.
+        let awaits_holder = self.roll.awaits_earlier() && !self.has_own_on_promises(state);
         let waits = self.scope(state).shut_since.is_none()
-            && (tenure.holds_any_forward()
-                || self.roll.awaits_earlier()
-                || !self.earlier_here(state).is_empty());
+            && (tenure.holds_any_forward() || awaits_holder || !self.earlier_here(state).is_empty());
         let scope = self.scope(state);
         scope.only_waits = waits;
         if waits && self.earlier.waiting_since.is_none() {
@@ -114,6 +116,9 @@ impl Drain {
             self.earlier.long_wait_ended = (now - since >= PATIENCE).then_some(now);
             self.first_began += now - since;
             scope.first_began = self.first_began;
+            if self.earlier.is_later_try {
+                scope.began += now - since;
+            }
             self.enter(state, Step::CatchUp);
             self.first_round = self.round;
         }
