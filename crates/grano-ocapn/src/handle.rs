@@ -136,6 +136,8 @@ pub(crate) enum Command {
     ListProxies(oneshot::Sender<Vec<Cap>>),
     /// Asks for word once all that the peer has sent so far has been read.
     CatchUp(oneshot::Sender<()>),
+    /// The same, if the peer holds one of these. Otherwise the asker is dropped.
+    CatchUpIfHolding(grano_vat::relay::Leaving, oneshot::Sender<()>),
     CloseIfIdle,
     /// Takes no more calls, and ends once the peer has read those before.
     Close(String),

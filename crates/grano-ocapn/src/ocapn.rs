@@ -123,6 +123,7 @@ impl Ocapn {
         }
         endpoint.spawn(endpoint.clone().sweep());
         endpoint.spawn(endpoint.clone().stop_with_node());
+        endpoint.join_moves();
         Ok(Self { _stop: endpoint.stop.clone().drop_guard().into(), endpoint })
     }
 

@@ -2,10 +2,18 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::{FutureExt, future::join_all};
 use grano_proto::LONGEST_LEAVE;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
-use crate::{endpoint::Endpoint, proxy::after_all_earlier_messages};
+use crate::{
+    endpoint::Endpoint,
+    handle::{Command, Handle},
+    proxy::after_all_earlier_messages,
+};
 
 /// For promises that do not settle.
 const LONGEST_FLUSH: Duration = Duration::from_secs(30);
@@ -19,6 +27,21 @@ impl Endpoint {
     pub async fn shutdown(&self) {
         self.flush().await;
         self.close(LONGEST_LEAVE).await;
+    }
+
+    /// Has a move wait until it has read what the holders of its objects have sent so far.
+    pub fn join_moves(self: &Arc<Self>) {
+        let endpoint = Arc::downgrade(self);
+        self.peer.set_foreign_senders(move |leaving| {
+            let sessions =
+                endpoint.upgrade().map(|it| Vec::from_iter(it.directory.lock().sessions.values().cloned()));
+            let ask = |session: Arc<Handle>| {
+                let (asker, word) = oneshot::channel();
+                session.command(Command::CatchUpIfHolding(leaving.clone(), asker));
+                word
+            };
+            join_all(sessions.into_iter().flatten().map(ask)).map(drop)
+        });
     }
 
     /// Stops in step with the node, whose methods may send until its work is over. A peer that is slow to read

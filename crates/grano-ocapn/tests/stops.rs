@@ -2,10 +2,14 @@
 
 mod support;
 
-use std::time::Duration;
+use std::{
+    sync::Arc,
+    sync::atomic::{AtomicU32, Ordering::SeqCst},
+    time::Duration,
+};
 
 use grano::{Promise, Ref};
-use grano_vat::untyped::Raw;
+use grano_vat::{Progress, Tenure, Time, untyped::Raw};
 use support::{Bot, Doc, Party, eventually, line::Line};
 use tokio::time::sleep;
 
@@ -236,4 +240,45 @@ async fn a_stop_gives_a_slow_reader_all_its_time() {
         line.release();
     });
     assert_eq!((unfinished, doc.summary().await.unwrap().lines), (vec![], 3));
+}
+
+#[derive(Clone, Default)]
+struct Tally(Arc<AtomicU32>);
+
+#[grano::object]
+impl Tally {
+    pub fn bump(&self) {
+        self.0.fetch_add(1, SeqCst);
+    }
+}
+
+#[tokio::test]
+async fn a_move_waits_for_what_a_foreign_holder_has_sent_and_for_no_other_foreign_peer() {
+    for is_beside in [true, false] {
+        let (alice, bob, gateway, other) =
+            tokio::join!(Party::start(), Party::start(), Party::start(), Party::start());
+        let (node, tally) = (if is_beside { &gateway.node } else { &other.node }, Tally::default());
+        let (guest, tenure) = (node.transient_peer(), Tenure::new());
+        tenure.extend(Time::NEVER);
+        guest.raw().keep_for(tenure.clone());
+        let held = grano::testing::give(&guest, &guest.host(tally.clone()), &gateway.peer).await.unwrap();
+        let line = Line::to(gateway.ocapn.publish(&held)).await;
+        let silent = Line::to(gateway.ocapn.publish(&gateway.peer.host(Doc::default()))).await;
+        let hers = alice.ocapn.open::<Tally>(&line.link).await.unwrap();
+        let _his = bob.ocapn.open::<Doc>(&silent.link).await.unwrap();
+        [&line, &silent].into_iter().for_each(Line::hold);
+        hers.oneway().bump().unwrap();
+        let mut drain = node.raw().begin_move(tenure, std::slice::from_ref(guest.raw()));
+        let moving = async {
+            while drain.poll() == Progress::Working {
+                sleep(MOMENT / 30).await;
+            }
+            (drain.poll(), tally.0.load(SeqCst))
+        };
+        let (outcome, ()) = tokio::join!(tokio::time::timeout(Duration::from_secs(20), moving), async {
+            sleep(5 * MOMENT).await;
+            line.release();
+        });
+        assert_eq!(outcome, Ok((Progress::Done, 1)), "{is_beside}");
+    }
 }

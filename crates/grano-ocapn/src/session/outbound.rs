@@ -66,6 +66,12 @@ impl Session {
                 drop(asker.send(self.proxies.values().filter_map(|(proxy, ..)| proxy.upgrade()).collect()));
             }
             Command::CatchUp(asker) => self.tell_of_next_pong(asker),
+            Command::CatchUpIfHolding(is_leaving, asker) => {
+                let is_meant = |it: &Exported| matches!(it, Exported::Object(cap) | Exported::Promise(cap, _) if is_leaving(cap));
+                if self.all_exported().any(is_meant) || self.answers.iter().any(&*is_leaving) {
+                    self.tell_of_next_pong(asker);
+                }
+            }
             Command::CloseIfIdle => {
                 if self.is_idle() && self.confirm_sent() {
                     return Err("the idle connection is needed for another peer");

@@ -52,8 +52,8 @@ pub(super) struct Releases {
     /// Those that their senders are counting. If the session ends first, they are unconfirmed.
     undecided: [Vec<(Undecided, Option<Charge>)>; 2],
     last_keep_alive: Option<Instant>,
-    /// Dropped once that ping has been answered.
-    catching_up: Option<(u64, oneshot::Sender<()>)>,
+    /// Each is dropped once its ping has been answered.
+    catching_up: Vec<(u64, oneshot::Sender<()>)>,
 }
 
 impl Releases {
@@ -92,7 +92,9 @@ impl Session {
     /// A pong comes behind all that the peer had queued.
     pub(super) fn tell_of_next_pong(&mut self, asker: oneshot::Sender<()>) {
         if self.has_pings {
-            self.releases.catching_up = Some((self.releases.note_sent(), asker));
+            let ping = self.releases.note_sent();
+            self.releases.catching_up.retain(|(_, it)| !it.is_closed());
+            self.releases.catching_up.push((ping, asker));
             self.flush_releases();
         }
     }
@@ -130,7 +132,7 @@ impl Session {
     /// How soon [`Self::flush_releases`] should run.
     pub(super) fn patience(&self) -> Duration {
         let is_quiet = self.imports.ripe() == 0 && self.releases.answers.is_empty() && self.closing.is_none();
-        let needs_pong = self.refusals.is_holding() || self.releases.catching_up.is_some();
+        let needs_pong = self.refusals.is_holding() || !self.releases.catching_up.is_empty();
         let has_unread = !self.releases.unread[1].is_empty() || !self.releases.undecided[1].is_empty();
         if is_quiet && !has_unread && !needs_pong { PING_INTERVAL } else { DELAY }
     }
@@ -169,7 +171,7 @@ impl Session {
     /// What is held behind a refusal has yet to reach its objects.
     pub(super) fn tell_if_caught_up(&mut self) {
         let ponged = self.releases.ponged;
-        self.releases.catching_up.take_if(|(ping, _)| ponged >= *ping && !self.refusals.holds_sends());
+        self.releases.catching_up.retain(|(ping, _)| ponged < *ping || self.refusals.holds_sends());
     }
 
     /// The imports that have not been revived, each with its mentions.

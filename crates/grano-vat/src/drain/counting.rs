@@ -45,6 +45,7 @@ impl Account {
             shut_facets,
             has_had_facet,
             next_asking,
+            foreign_senders: Default::default(),
             given_to: Default::default(),
             promised_forwards: 0.into(),
             cuts: 0.into(),

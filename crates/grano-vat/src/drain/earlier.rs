@@ -22,7 +22,7 @@ use crate::workers::Whole;
 pub(super) struct Earlier {
     /// Their age is less than this. It is absent once all have passed.
     age: Option<u32>,
-    /// The neighbours who hold one of its objects, and so ask their own senders.
+    /// The neighbours who hold one of its objects or relay for others, and so ask their own senders.
     holders: Vec<(Arc<Peer>, ShutFeeds)>,
     /// Present while a move does nothing but wait for the set.
     waiting_since: Option<Duration>,
@@ -48,12 +48,14 @@ impl Whole<'_> {
 impl Drain {
     /// Lists those that its neighbours have now.
     pub(super) fn list_earlier(&mut self, state: &Whole<'_>) {
-        let asking =
-            state.holders_of(&self.extent).into_iter().filter_map(|it| state.host.live_peer(it)).map(|it| {
-                let senders = it.ask_senders_to_facets();
-                (it, senders)
-            });
-        self.earlier.holders = asking.collect();
+        let holders = state.holders_of(&self.extent).into_iter().filter_map(|it| state.host.live_peer(it));
+        let relays = if self.extent.is_stop() { Vec::new() } else { state.host.vat().relays() };
+        let ask = |peer: Arc<Peer>| {
+            let extent = self.extent.clone();
+            let senders = peer.ask_all_senders(move |it| extent.ends(it.end()));
+            (peer, senders)
+        };
+        self.earlier.holders = holders.chain(relays).map(ask).collect();
         self.earlier.age = Some(state.host.owed.tokens.rounds.begin());
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use event_listener::Event;
@@ -28,6 +28,8 @@ pub(crate) struct Stopping {
     /// Each [`Errand`](crate::Errand) is a copy of one of these.
     pub errands: Arc<()>,
     pub other_wires: Arc<()>,
+    /// The peers that have senders on those.
+    pub relays: Mutex<Vec<Weak<Peer>>>,
     /// See [`Peer::note_unconfirmed`].
     pub unconfirmed: Mutex<BTreeMap<PublicKey, usize>>,
     pub callbacks: Arc<Callbacks>,

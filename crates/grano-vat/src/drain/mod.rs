@@ -18,6 +18,7 @@ mod cut;
 mod earlier;
 mod facets;
 mod first_forwards;
+mod foreign;
 mod intake;
 mod known_hosts;
 mod leaving;
@@ -34,6 +35,8 @@ mod unsent;
 
 pub use self::counting::FOR_ARGUMENTS;
 pub(crate) use self::facets::{Fed, Feeds, Unforwarded};
+pub(crate) use self::foreign::CatchUp;
+pub use self::foreign::Leaving;
 pub use self::intake::host_leaving;
 pub(crate) use self::intake::{Intake, tick};
 pub(crate) use self::leaving::Stopping;

@@ -6,5 +6,6 @@ mod senders;
 
 pub use self::party::{FarHost, Hearing, Lineup, Party};
 pub use self::senders::ShutSenders;
+pub use crate::drain::Leaving;
 pub use crate::sends::{FlushTaker, PartySends, Undecided};
 pub use crate::wait::{notify_all, until};
