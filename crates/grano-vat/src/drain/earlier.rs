@@ -49,7 +49,7 @@ impl Drain {
     /// Lists those that its neighbours have now.
     pub(super) fn list_earlier(&mut self, state: &Whole<'_>) {
         let holders = state.holders_of(&self.extent).into_iter().filter_map(|it| state.host.live_peer(it));
-        let relays = if self.extent.is_stop() { Vec::new() } else { state.host.vat().relays() };
+        let relays = if self.extent.is_stop() { Vec::new() } else { state.relays() };
         let ask = |peer: Arc<Peer>| {
             let extent = self.extent.clone();
             let senders = peer.ask_all_senders(move |it| extent.ends(it.end()));

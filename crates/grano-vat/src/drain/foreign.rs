@@ -9,8 +9,8 @@ use grano_proto::{ShutFeeds, TICK};
 
 use crate::cap::Cap;
 use crate::peer::Peer;
-use crate::vat::Vat;
 use crate::wait::either;
+use crate::workers::Whole;
 
 /// Picks the references that a move will break.
 pub type Leaving = Arc<dyn Fn(&Cap) -> bool + Send + Sync>;
@@ -26,9 +26,7 @@ impl Peer {
         F: Future<Output = ()> + Send + 'static,
     {
         self.owed.foreign_senders.lock().push(Box::new(move |leaving| Box::pin(catch_up(leaving))));
-        let mut relays = self.vat.stopping.relays.lock();
-        relays.retain(|it| it.upgrade().is_some_and(|it| !Arc::ptr_eq(&it, self)));
-        relays.push(Arc::downgrade(self));
+        self.vat.stopping.relays.lock().insert(self.id);
     }
 
     /// Like [`Self::ask_senders_to_facets`], once such parties' messages have been read.
@@ -67,14 +65,11 @@ impl Peer {
     }
 }
 
-impl Vat {
+impl Whole<'_> {
     pub(super) fn relays(&self) -> Vec<Arc<Peer>> {
-        self.stopping
-            .relays
-            .lock()
-            .iter()
-            .filter_map(|it| it.upgrade())
-            .filter(|it| !it.is_removed())
-            .collect()
+        let ids = self.host.vat().stopping.relays.lock().clone();
+        // Another peer may have taken a relay's number.
+        let peers = ids.into_iter().filter_map(|it| self.host.live_peer(it));
+        peers.filter(|it| !it.owed.foreign_senders.lock().is_empty()).collect()
     }
 }

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use event_listener::Event;
-use grano_proto::LONGEST_LEAVE;
+use grano_proto::{LONGEST_LEAVE, PeerId};
 use grano_wire::{PublicKey, Time};
 use parking_lot::Mutex;
 
@@ -29,7 +29,7 @@ pub(crate) struct Stopping {
     pub errands: Arc<()>,
     pub other_wires: Arc<()>,
     /// The peers that have senders on those.
-    pub relays: Mutex<Vec<Weak<Peer>>>,
+    pub relays: Mutex<BTreeSet<PeerId>>,
     /// See [`Peer::note_unconfirmed`].
     pub unconfirmed: Mutex<BTreeMap<PublicKey, usize>>,
     pub callbacks: Arc<Callbacks>,

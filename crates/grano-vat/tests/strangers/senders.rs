@@ -48,27 +48,51 @@ fn a_sender_that_withholds_or_falsifies_its_count_has_its_session_broken_after_a
 }
 
 #[test]
-fn a_sender_that_makes_up_certificates_or_awaits_facets_delays_a_move_by_four_seconds() {
-    for awaits_facets in [true, false] {
+fn a_sender_that_makes_up_certificates_delays_a_move_by_four_seconds() {
+    let node = default_node();
+    let (mut mallory, _) = meet(&node, 0);
+    let (began, config) = (node.vat.now(), node.vat.config());
+    let mut drain = node.vat.begin_move(Tenure::new(), &node.peers[..1]);
+    while drain.poll() == Progress::Working {
+        mallory.listen(&node);
+        if let Some(&(number, is_shut)) = mallory.heard.shuts.last() {
+            let (session, unsent) = (FIRST, is_shut.then_some(0));
+            if is_shut {
+                let expiry = mallory.echo + config.cert_ttl;
+                mallory.write(&Frame::Gave { session, expiry, count: 1, age: Default::default() }, true);
+            }
+            mallory.write(&Frame::Sent { session, number, unsent, awaits_facets: false }, true);
+        }
+        assert!(mallory.send(&node));
+        node.wait(TICK);
+    }
+    assert_eq!((drain.poll(), drain.awaited_nodes().len()), (Progress::Done, 0));
+    assert!((WAIT - TICK..WAIT + 15 * TICK).contains(&(node.vat.now() - began)));
+}
+
+#[test]
+fn a_sender_that_says_it_has_earlier_messages_puts_a_move_off_and_is_named_until_it_is_revoked() {
+    for is_revoked in [false, true] {
         let node = default_node();
-        let (mut mallory, _) = meet(&node, 0);
-        let (began, config) = (node.vat.now(), node.vat.config());
+        let (mut mallory, first) = meet(&node, 0);
+        crate::fetch(&node, &mut mallory, first, "share");
+        mallory.write(&Frame::Release { export: first.export, count: 1 }, true);
+        assert!(mallory.send(&node));
         let mut drain = node.vat.begin_move(Tenure::new(), &node.peers[..1]);
+        if is_revoked {
+            node.kept().gates.iter().for_each(|gate| gate.close(Error::new(ErrorKind::Revoked, "revoked")));
+        }
         while drain.poll() == Progress::Working {
             mallory.listen(&node);
             if let Some(&(number, is_shut)) = mallory.heard.shuts.last() {
-                let (session, unsent) = (FIRST, is_shut.then_some(u32::from(awaits_facets)));
-                if is_shut && !awaits_facets {
-                    let expiry = mallory.echo + config.cert_ttl;
-                    mallory.write(&Frame::Gave { session, expiry, count: 1, age: Default::default() }, true);
-                }
-                mallory.write(&Frame::Sent { session, number, unsent, awaits_facets }, true);
+                let unsent = is_shut.then_some(1);
+                mallory.write(&Frame::Sent { session: FIRST, number, unsent, awaits_facets: true }, true);
             }
             assert!(mallory.send(&node));
             node.wait(TICK);
         }
-        assert_eq!((drain.poll(), drain.awaited_nodes().len()), (Progress::Done, 0));
-        assert!((WAIT - TICK..WAIT + 15 * TICK).contains(&(node.vat.now() - began)), "{awaits_facets}");
+        let expected = if is_revoked { (Progress::Done, 0) } else { (Progress::GaveUp, 1) };
+        assert_eq!((drain.poll(), drain.awaited_nodes().len()), expected);
     }
 }
 
