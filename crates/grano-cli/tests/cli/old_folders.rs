@@ -81,8 +81,13 @@ fn a_restored_home_does_not_go_on_with_empty_keepers_that_never_heard_of_their_s
 #[test]
 fn an_empty_home_founds_no_ledger_with_empty_keepers_that_were_replaced() {
     let mut site = with_later_keepers();
-    site.sh("rm -r node[12]/data node[12]/admin.*");
     (1..3).for_each(|node| site.start(node));
+    for former in 1..3 {
+        (0..5).for_each(|node| site.await_ready(node));
+        site.stop(former, Signal::KILL);
+        site.sh(&format!("rm -r node{former}/data node{former}/admin.*"));
+        site.start(former);
+    }
     (0..5).for_each(|node| site.await_ready(node));
     (0..3).for_each(|node| site.stop(node, Signal::KILL));
     site.sh("rm -r node0 && cp -a old node0 && rm -r node0/data node0/admin.*");

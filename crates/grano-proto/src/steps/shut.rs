@@ -59,7 +59,11 @@ impl<H: Host> Link<H> {
 
     /// Call it every tick.
     pub(crate) fn review_passed_on(&mut self) {
-        let done = self.shutters.passed_on.iter().filter(|(_, it)| !it.1.are_awaited());
+        let done = self
+            .shutters
+            .passed_on
+            .iter()
+            .filter(|&(&id, it)| !it.1.are_awaited() || self.sessions.live(id).is_none());
         for (id, number) in done.map(|(&id, it)| (id, it.0)).collect::<Vec<_>>() {
             self.shutters.passed_on.remove(&id);
             if let Some(s) = self.sessions.live(id) {
@@ -106,7 +110,7 @@ impl<H: Host> Link<H> {
     /// Whether a stop or a move, at either end, wants no new one-way message in the lane.
     #[inline]
     pub(crate) fn refuses_sends(&self, lane: Lane, export: grano_wire::ExportId) -> bool {
-        self.warnings.refuses(lane, || self.would_follow(lane.session, export))
+        self.warnings.refuses(lane.session, || self.would_follow(lane.session, export))
             || self.is_shut(lane.session) && !self.is_spared(lane.session, export)
             || !self.shutters.shut_lanes.is_empty() && self.is_lane_shut(lane, export)
     }
