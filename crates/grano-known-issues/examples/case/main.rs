@@ -26,6 +26,7 @@ mod cases {
     pub mod share_does_not_follow;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
+    pub mod stuck_send_keeps_ledger_away;
     pub mod two_instances_at_once;
 }
 
@@ -58,6 +59,7 @@ fn main() -> Fallible<()> {
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
+        "stuck_send_keeps_ledger_away" => finish(virtual_time()?, stuck_send_keeps_ledger_away::run()),
         "two_instances_at_once" => finish(virtual_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),
     }
