@@ -10,6 +10,14 @@ A node that is rebuilt from the folder that `init` wrote waits in the same way. 
 **Fix.** A force first asks the fleet who serves that ledger. If it is a keeper that this copy does not know, the force is refused, and prints the `keepers` to give the home. With those the home catches up, from an old folder or an empty one. A force takes up to 2 s longer while a node is silent.
 Refusing whenever any node serves was the other option. But members of different histories are forced while one of them serves.
 
-**Left.** The home does not take those keepers by itself. If the new keepers are silent too, a force goes ahead, as it does for any members that are gone.
-
 **Test.** `no_force_puts_an_old_folder_in_place_of_a_ledger_that_new_keepers_serve`.
+
+## Beside silent keepers
+
+That fix took silence for "nobody serves". A model checking the journal's leftovers paused the new keepers for 3 s, and the force went ahead. The old records were served, without a confirmed line. The keepers' records stayed where they were, so there was no superseded copy to find.
+
+**Fix.** A force needs an answer from all but one of the nodes that its copy does not name, and asks whether each takes part with later records, not whether it serves. [Former keepers](../former-keepers.md) says why one may be silent.
+
+**Cost.** With two such nodes down, the operator must start them or delete them from the fleet files first.
+
+**Test.** `no_force_goes_ahead_while_nodes_that_may_be_later_keepers_are_silent`.

@@ -51,6 +51,12 @@ pub trait Transport: Send + Sync + 'static {
         Box::pin(async { false })
     }
 
+    /// The other nodes of this node's fleet that take part in its group, or else the silent ones that might.
+    /// It must not hang.
+    fn find_keepers(&self) -> BoxFuture<'static, Result<Vec<Member>, Vec<MemberId>>> {
+        Box::pin(async { Ok(Vec::new()) })
+    }
+
     /// Completes when the process of `home` has ended. Its keepers then wait only for its lease, and not for an outage
     /// to pass. So silence and refusals must not count. A mistake costs a needless takeover, and never safety.
     fn end_of(&self, _home: &Member) -> BoxFuture<'static, ()> {

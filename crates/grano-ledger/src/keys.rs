@@ -35,6 +35,11 @@ pub(crate) fn holes(home: MemberId) -> Vec<u8> {
     [b"b", &home.0[..]].concat()
 }
 
+/// The members of a group, as of when this node last heard that it is none.
+pub(crate) fn replaced_by(home: MemberId) -> Vec<u8> {
+    [b"s", &home.0[..]].concat()
+}
+
 /// The id of the last log entry that was compacted away.
 pub(crate) fn purged(home: MemberId) -> Vec<u8> {
     [b"p", &home.0[..]].concat()

@@ -50,6 +50,8 @@ pub(crate) enum Rule {
     HearEveryKeeper,
     /// A start beside a keeper that cannot vouch hears the home's spares too.
     HearSpares,
+    /// A start hears those whom a replaced member names as the later members.
+    HearSuccessors,
 }
 
 #[cfg(all(test, feature = "sabotage"))]

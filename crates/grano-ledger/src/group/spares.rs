@@ -66,7 +66,7 @@ impl Group {
     }
 
     pub(super) fn hear_spare(&self, id: MemberId, report: &Report, others: &Reports) {
-        let Spares { unheard, with_news } = &mut self.state.lock().spares;
+        let Spares { unheard, with_news, .. } = &mut self.state.lock().spares;
         with_news.extend(unheard.extract_if(.., |spare| spare.id == id).filter(|_| has_news(report, others)));
     }
 
@@ -99,11 +99,15 @@ impl Group {
 
 /// The spares that a start of any of these members must wait for.
 pub(super) fn awaited(home: MemberId, members: &[Member], reports: &Reports) -> Vec<MemberId> {
-    let mut keepers = members.iter().filter(|it| it.id != home).filter_map(|it| reports.get(&it.id));
-    let is_unsure = keepers.any(|it| it.doubt.is_some() || it.last_log.is_none()) && Rule::HearSpares.holds();
+    let is_unsure = has_unsure_keeper(home, members, reports) && Rule::HearSpares.holds();
     let homes = reports.get(&home).filter(|_| is_unsure).into_iter();
     let spares = homes.flat_map(|it| it.spares.unheard.iter().chain(&it.spares.with_news));
     spares.map(|spare| spare.id).filter(|id| !reports.contains_key(id)).collect()
+}
+
+pub(super) fn has_unsure_keeper(home: MemberId, members: &[Member], reports: &Reports) -> bool {
+    let mut keepers = members.iter().filter(|it| it.id != home).filter_map(|it| reports.get(&it.id));
+    keepers.any(|it| it.doubt.is_some() || it.last_log.is_none())
 }
 
 /// Whether a spare's report shows a change of members that the others' do not.

@@ -1,6 +1,6 @@
 //! A home with spares, whose configuration nobody changes.
 
-use super::{HOME, Image, Sim, Verdict, id, index};
+use super::{HOME, Image, Sim, Verdict, id, index, member};
 use crate::Phase;
 
 impl Sim {
@@ -37,6 +37,29 @@ pub(super) fn only_the_spare_remembers(seed: u64) -> Verdict {
     (0..3).for_each(|node| sim.start(node));
     sim.run(15_000);
     sim.expect(sim.phase(HOME) == Some(Phase::Starting(vec![id(3)])), "the home waits for its spare");
+    sim.finish()
+}
+
+/// The same with no spares, where the former keeper has heard that it was replaced.
+pub(super) fn only_a_replaced_keeper_remembers(seed: u64) -> Verdict {
+    let mut sim = Sim::new(seed, true);
+    let old = sim.copy_disk(HOME);
+    sim.kill(2);
+    let replace = sim.command(HOME, |node| async move { node.replace_keeper(id(2), member(3)).await });
+    let has_replaced = sim.outcome(replace).is_ok();
+    sim.expect(has_replaced, "the keeper is replaced");
+    sim.start(2);
+    sim.expect_within(10_000, "it hears of that", |sim| sim.phase(2) == Some(Phase::Outside));
+    sim.expect_write(5000, &[HOME]);
+    sim.checker.writing = false;
+    sim.run(2000);
+    (2..4).for_each(|node| sim.kill(node));
+    sim.swap_disk(HOME, old);
+    sim.swap_disk(1, Image::default());
+    (0..3).for_each(|node| sim.start(node));
+    sim.run(15_000);
+    sim.expect(sim.phase(HOME) == Some(Phase::Starting(vec![id(3)])), "the home waits for the new keeper");
+    sim.keepers = vec![1, 3];
     sim.finish()
 }
 

@@ -152,7 +152,6 @@ impl Eight {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::lanes::Lanes;
 
     const LARGEST: u64 = (1 << 51) + (1 << 18) - 1;
 
@@ -212,7 +211,7 @@ mod tests {
 
     #[test]
     fn the_arithmetic_is_right_at_the_limits_of_its_limbs() {
-        let Some(_) = Lanes::detect() else { return };
+        let Some(_) = crate::lanes::or_skip() else { return };
         let mut random = blake3::Hasher::new().finalize_xof();
         let mut limb = |is_extreme: bool| {
             let mut bytes = [0; 8];

@@ -148,7 +148,7 @@ mod tests {
 
     #[test]
     fn multiples_are_those_of_the_library() {
-        let Some(lanes) = Lanes::detect() else { return };
+        let Some(lanes) = crate::lanes::or_skip() else { return };
         let units = [EIGHT_TORSION, EIGHT_TORSION.map(|point| point + ED25519_BASEPOINT_POINT)];
         for (rows, unit) in lanes.multiples(&units, 128).chunks(128).zip(units.as_flattened()) {
             for (factor, row) in (1..=128_u8).zip(rows) {
@@ -162,7 +162,7 @@ mod tests {
     /// Few points are drawn from in most rounds, so that sums cancel, double and pass through those of small order.
     #[test]
     fn sums_are_those_of_the_library() {
-        let Some(lanes) = Lanes::detect() else { return };
+        let Some(lanes) = crate::lanes::or_skip() else { return };
         let mut random = blake3::Hasher::new().finalize_xof();
         let mut bytes = || {
             let mut bytes = [0; 64];

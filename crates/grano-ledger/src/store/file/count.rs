@@ -103,15 +103,16 @@ impl Count {
     }
 
     /// After a power cut a copy that is not synced may be low, but it is never high.
-    /// With no keepers, only one that outlasts it tells a damaged last write from an unfinished one.
+    /// With no keepers, only one that outlasts it tells a damaged last write from an unfinished one, and only a
+    /// witness that outlasts it shows a folder that is put back before the next start.
     pub(super) fn set(&self, number: u64, is_kept: bool) -> io::Result<()> {
         let is_condemned = self.is_condemned.lock();
         overwrite(&self.beside, if *is_condemned { CONDEMNED } else { number })?;
         let witnesses = self.witnesses.lock();
-        [&self.inside].into_iter().chain(witnesses.values()).try_for_each(|file| overwrite(file, number))?;
+        let copies = || [&self.inside].into_iter().chain(witnesses.values());
+        copies().try_for_each(|file| overwrite(file, number))?;
         self.latest.store(number, SeqCst);
-        drop(witnesses);
-        if is_kept { Ok(()) } else { self.inside.sync_data() }
+        if is_kept { Ok(()) } else { copies().try_for_each(File::sync_data) }
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
@@ -138,6 +139,18 @@ mod tests {
             fs::create_dir(&store).unwrap();
             let inside = File::options().write(true).open("/dev/null").unwrap();
             let count = Count { inside, ..Count::open(&store, 1).unwrap() };
+            assert_eq!(count.set(2, is_kept).is_ok(), is_kept);
+        }
+    }
+
+    #[test]
+    fn with_no_keepers_a_write_counts_only_once_its_witness_is_synced() {
+        for is_kept in [false, true] {
+            let folder = tempfile::tempdir().unwrap();
+            let store = folder.path().join("ledger");
+            fs::create_dir(&store).unwrap();
+            let count = Count::open(&store, 1).unwrap();
+            count.copy_to(Path::new("/dev/null")).unwrap();
             assert_eq!(count.set(2, is_kept).is_ok(), is_kept);
         }
     }

@@ -86,7 +86,7 @@ pub(in crate::durable) enum Request {
     Room,
     Add(String),
     Name(String),
-    Service(PublicKey),
+    Part(PublicKey),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -189,7 +189,7 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Room => to_bytes(&room::room(own)?),
             Request::Add(name) => to_bytes(&placement::add(groups, name).await?),
             Request::Name(name) => to_bytes(&placement::findings(groups, &name).await?),
-            Request::Service(home) => to_bytes(&stand_ins::service(groups, home)),
+            Request::Part(home) => to_bytes(&stand_ins::part(groups, home)),
         })
     }
     .boxed()

@@ -1,57 +1,107 @@
-//! Finding who serves a ledger, for a member whose folder is older than that ledger's keepers.
+//! Finding who keeps a ledger, for a member whose folder may be older than that ledger's keepers.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use grano_vat::{Error, ErrorKind, PublicKey, Result};
+use grano_ledger::{GroupStatus, Member, Phase};
+use grano_vat::{Contact, Error, ErrorKind, PublicKey, Result};
 use serde::{Deserialize, Serialize};
 
-use super::census::{Answer, Canvass, Census, Need};
+use super::census::{Answer, Canvass, Need};
 use super::requests::Request;
 use crate::durable::leadership::group::Groups;
-use crate::durable::{Services, contact};
+use crate::durable::{Services, contact, member};
 
 const FOR_ANSWER: Duration = Duration::from_secs(2);
 
-/// What the node that serves a ledger says of it.
+/// What a node that takes part in a ledger says of it.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Service {
-    by: PublicKey,
+pub(super) struct Part {
+    is_serving: bool,
+    /// Its term, and how many entries it has applied.
+    progress: (u64, u64),
     /// With their addresses.
-    keepers: Vec<(PublicKey, Vec<String>)>,
+    keepers: BTreeMap<PublicKey, Vec<String>>,
 }
 
-/// Nothing, unless this node serves the ledger of `home`.
-pub(super) fn service(groups: &Groups, home: PublicKey) -> Answer<Service> {
+fn status(services: &Services, home: PublicKey) -> Option<GroupStatus> {
+    services.ledger.status().into_iter().find(|it| it.home.0 == home.0)
+}
+
+/// This node's part in the ledger of `home`. It answers for itself, whoever serves its own ledger.
+pub(super) fn part(groups: &Groups, home: PublicKey) -> Answer<Option<Part>> {
     let services = &groups.own.services;
-    let is_served = groups.get(&home).is_some_and(|group| group.leased().is_some());
-    let status = services.ledger.status().into_iter().find(|it| is_served && it.home.0 == home.0);
-    let describe = |status: grano_ledger::GroupStatus| {
+    let describe = |status: GroupStatus| {
         let members = status.members.into_iter().map(|it| services.directory.locate(contact(it)));
-        let keepers = members.filter(|it| it.key != home).map(|it| (it.key, it.hints)).collect();
-        (home, Service { by: services.key, keepers })
+        Part {
+            is_serving: groups.get(&home).is_some_and(|group| group.leased().is_some()),
+            progress: (status.term, status.applied),
+            keepers: members.filter(|it| it.key != home).map(|it| (it.key, it.hints)).collect(),
+        }
     };
-    Answer::new(groups, status.map(describe).into_iter().collect())
+    let part = status(services, home).filter(|it| it.phase != Phase::Outside).map(describe);
+    Answer::new(groups, [(services.key, part)].into())
 }
 
-/// Fails if the ledger is served by a node that this copy of it does not know.
+/// The keepers that this node's copy of the ledger does not know, or else the silent nodes that may be those.
 ///
-/// A force hears only from the members that the copy names. It would put old records in place of those being served.
-pub(in crate::durable) async fn check_no_stranger_serves(services: &Services, home: PublicKey) -> Result<()> {
-    let Some(mut canvass) = Canvass::<Service>::of(services) else { return Ok(()) };
-    let census = canvass.round(|| Request::Service(home), FOR_ANSWER, |_| Need::Nothing).await;
-    let mut findings = census.map_or_else(|_| canvass.into_incomplete(), Census::into_findings);
-    let Some(Service { by, keepers }) = findings.remove(&home) else { return Ok(()) };
-    let copies = services.ledger.status().into_iter().filter(|it| it.home.0 == home.0);
-    let mut known = copies.flat_map(|it| it.members.into_iter().map(|member| member.id).chain(it.absent));
-    if by == home || known.any(|member| member.0 == by.0) {
+/// One node may be silent. The copy's own members can tell of later ones unless both keepers have been replaced,
+/// and then two other nodes know.
+async fn strangers(
+    services: &Services,
+    home: PublicKey,
+) -> Result<BTreeMap<PublicKey, Part>, BTreeSet<PublicKey>> {
+    let Some(mut canvass) = Canvass::<Option<Part>>::of(services) else { return Ok(BTreeMap::new()) };
+    let copy = status(services, home).into_iter();
+    let members = copy.flat_map(|it| it.members.into_iter().map(|member| member.id).chain(it.absent));
+    let known = BTreeSet::from_iter(members.map(|id| PublicKey(id.0)).chain([home, services.key]));
+    let need = |node: &PublicKey| if known.contains(node) { Need::Nothing } else { Need::Answer };
+    let (findings, mut silent) = match canvass.round(|| Request::Part(home), FOR_ANSWER, need).await {
+        Ok(census) => (census.into_findings(), BTreeSet::new()),
+        Err(gaps) => (canvass.into_incomplete(), gaps.into_nodes()),
+    };
+    silent.retain(|node| !known.contains(node));
+    let parts = findings.into_iter().filter_map(|(node, part)| Some((node, part?)));
+    let is_stranger =
+        |(node, part): &(PublicKey, Part)| !known.contains(node) && part.keepers.contains_key(node);
+    if silent.len() > 1 { Err(silent) } else { Ok(parts.filter(is_stranger).collect()) }
+}
+
+/// Those that a start of this node's own ledger must hear, beside the members that it knows.
+pub(in crate::durable) async fn find_keepers(
+    groups: &Arc<Groups>,
+) -> Result<Vec<Member>, BTreeSet<PublicKey>> {
+    let services = groups.own.services.clone();
+    // In a task, since the ledger's own thread renews every lease.
+    let asking = services.runtime.clone().spawn(async move { strangers(&services, services.key).await });
+    let found = asking.await.unwrap_or_else(|_| Err(BTreeSet::new()))?;
+    let locate = |(key, mut part): (PublicKey, Part)| {
+        member(Contact { key, hints: part.keepers.remove(&key).unwrap_or_default() })
+    };
+    Ok(found.into_iter().map(locate).collect())
+}
+
+/// Fails unless the fleet shows that no node which this copy does not know has later records of the ledger.
+///
+/// A force hears only from the members that the copy names. It would put old records in place of those.
+pub(in crate::durable) async fn check_no_stranger_keeps(services: &Services, home: PublicKey) -> Result<()> {
+    let refusal = |why: String| Error::new(ErrorKind::Invalid, format!("nothing was forced, since {why}"));
+    let strangers = strangers(services, home).await.map_err(|silent| {
+        refusal(format!(
+            "nodes {} do not answer, and may hold later records of that ledger. \
+             Start them, or delete any that are lost for good from every fleet file",
+            Vec::from_iter(silent.iter().map(PublicKey::to_string)).join(" and ")
+        ))
+    })?;
+    let own = status(services, home).map_or((0, 0), |it| (it.term, it.applied));
+    let Some((by, part)) = strangers.iter().find(|(_, part)| part.is_serving || part.progress > own) else {
         return Ok(());
-    }
-    let keepers = Vec::from_iter(keepers.iter().map(|(key, hints)| format!("{key}@{}", hints.join(","))));
-    Err(Error::new(
-        ErrorKind::Invalid,
-        format!(
-            "nothing was forced, since node {by} serves that ledger and this copy is out of date. \
-             Give its home `keepers = {keepers:?}`, and restart that"
-        ),
-    ))
+    };
+    let keepers =
+        Vec::from_iter(part.keepers.iter().map(|(key, hints)| format!("{key}@{}", hints.join(","))));
+    Err(refusal(format!(
+        "node {by} keeps that ledger and this copy is out of date. \
+         Give its home `keepers = {keepers:?}`, and restart that"
+    )))
 }

@@ -14,7 +14,7 @@ use crate::durable::files::{ROOM, lacks_room, tell_room};
 use crate::durable::fleet::greetings::{self, GREET};
 use crate::durable::fleet::requests::{self, FLEET};
 use crate::durable::fleet::seeds::{self, ANNOUNCE};
-use crate::durable::fleet::{Directory, relief};
+use crate::durable::fleet::{Directory, relief, stand_ins};
 use crate::durable::leadership::group::{Group, Groups};
 use crate::durable::leadership::hand_over::{PUT_OFF, hear_put_off};
 use crate::durable::leadership::quorum::{OUTLOOK, PAUSE, PLAN};
@@ -374,6 +374,16 @@ impl Transport for Links {
     fn end_of(&self, home: &Member) -> grano_ledger::BoxFuture<'static, ()> {
         let Some(vigils) = self.3.clone() else { return Box::pin(std::future::pending()) };
         Box::pin(vigil::end_of(contact(home.clone()), self.0.vat().clone(), self.1.clone(), vigils))
+    }
+
+    fn find_keepers(&self) -> grano_ledger::BoxFuture<'static, Result<Vec<Member>, Vec<MemberId>>> {
+        let groups = self.2.get().and_then(Weak::upgrade);
+        Box::pin(async move {
+            // The ledger opens a moment before the node can ask anybody.
+            let Some(groups) = groups else { return Err(Vec::new()) };
+            let found = stand_ins::find_keepers(&groups).await;
+            found.map_err(|silent| silent.into_iter().map(|node| MemberId(node.0)).collect())
+        })
     }
 
     fn lacks_room(&self, spare: &Member) -> grano_ledger::BoxFuture<'static, bool> {

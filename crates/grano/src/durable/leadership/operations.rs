@@ -171,7 +171,7 @@ impl Durable {
             if let Some(outcome) = roll_call.and_then(|it| it.force()) {
                 return outcome;
             }
-            stand_ins::check_no_stranger_serves(&services, home).await?;
+            stand_ins::check_no_stranger_keeps(&services, home).await?;
             // A force may close the grants, and so cause a roll call.
             let members =
                 ledger.status().into_iter().filter(|it| it.home.0 == home.0).flat_map(|it| it.members);

@@ -1,0 +1,58 @@
+//! Members that have been replaced must not go on without those who took their places.
+//!
+//! A home's old disk and its former keepers look like a whole group. So a replaced member remembers who the members
+//! were when it heard of that. One that never heard is like an empty keeper, and beside those the home asks its fleet.
+
+use std::collections::BTreeMap;
+
+use super::{Group, spares, verdict::Reports};
+use crate::{
+    Member, MemberId, Result, codec, keys, raft::Membership, rule::Rule, store::Until, time::ms, wire::Report,
+};
+
+impl Group {
+    /// `None` forgets them, as a member does.
+    pub(super) async fn note_successors(&self, members: Option<&Membership>) -> Result<()> {
+        if self.state.lock().replaced_by.as_ref() != members {
+            let put = (keys::replaced_by(self.home), members.map(codec::encode));
+            self.host.store.write(vec![put], Until::Synced).await?;
+            self.state.lock().replaced_by = members.cloned();
+        }
+        Ok(())
+    }
+
+    /// A home that former keepers have led to its present ones goes by those from now on.
+    pub(super) fn adopt_keepers(&self) {
+        if let Some(keepers) = self.estranged_keepers().filter(|keepers| keepers.len() == 2) {
+            self.host.set_keepers(keepers);
+        }
+    }
+
+    /// Returns the nodes of the fleet that take part in this home's group, once enough have answered.
+    pub(super) async fn canvass_fleet(&self) -> Vec<Member> {
+        loop {
+            match self.host.transport.find_keepers().await {
+                Ok(keepers) => return keepers,
+                Err(silent) => self.state.lock().spares.silent_fleet = Some(silent),
+            }
+            tokio::time::sleep(ms(1000)).await;
+        }
+    }
+}
+
+/// The members that a replaced one knows of, if no report knows as much, and that have given no report.
+pub(super) fn unheard(reports: &Reports) -> Vec<Member> {
+    let known = reports.values().map(|report| *report.membership.log_id()).max().flatten();
+    let later = reports.values().filter_map(|report| report.replaced_by.as_ref());
+    let later = later.filter(|members| *members.log_id() > known && Rule::HearSuccessors.holds());
+    let named = later.flat_map(Membership::nodes).filter(|(id, _)| !reports.contains_key(id));
+    named.collect::<BTreeMap<_, _>>().into_values().cloned().collect()
+}
+
+/// The nodes whose silence keeps the home from knowing who keeps its group, if a start must wait until it does.
+/// A first start does not, or no node could serve before nearly all of a new fleet ran.
+pub(super) fn awaited_fleet(home: MemberId, members: &[Member], reports: &Reports) -> Option<Vec<MemberId>> {
+    let has_records = reports.values().any(|report: &Report| report.history.is_some());
+    let is_needed = has_records && spares::has_unsure_keeper(home, members, reports);
+    reports.get(&home)?.spares.silent_fleet.clone().filter(|_| is_needed)
+}
