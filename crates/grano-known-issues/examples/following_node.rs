@@ -57,7 +57,10 @@ impl Diary {
 
     /// A call that takes a while to answer.
     pub fn ponder(&self, millis: u64) -> Reply<()> {
-        Reply::later(async move { Ok(sleep(Duration::from_millis(millis)).await) })
+        Reply::later(async move {
+            sleep(Duration::from_millis(millis)).await;
+            Ok(())
+        })
     }
 }
 
