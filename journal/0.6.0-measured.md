@@ -48,7 +48,7 @@ The new build is 4db86e78, which lacks the last fixes. The seeds are 56101 to 56
 In the first pair only `call` is slower, and the calm loads take the cores that they took in 0.5.0, where the goal was three quarters. By the medians eight more cases are slower, so [10.301](bugs/10.301-small-cases-are-slower.md) stays open.
 
 **The kind of those 93 violations was not kept.** To find out, 944726eb ran `rush-hour` with that seed and a million objects, on four cores that builds also used. It issued a quarter of its load, and had 353 violations, all of P4.
-The eight that were noted are objects that were freed 60 to 73 s after their last holder let go, which is [10.2](../docs/known-issues.md#hangs-and-outages). So the 93 probably were too. 0.5.0's starved run had none.
+The eight that were noted are objects that were freed 60 to 73 s after their last holder let go, which is [10.2](../README.md#hangs-and-outages). So the 93 probably were too. 0.5.0's starved run had none.
 
 ## The bad minute
 

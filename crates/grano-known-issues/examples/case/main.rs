@@ -14,7 +14,6 @@ mod cases {
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
-    pub mod neighbours_send_keeps_ledger;
     pub mod neighbours_share_does_not_follow;
     pub mod old_restore_revives_saved_reference;
     pub mod old_ticket_opens_namesake;
@@ -45,7 +44,6 @@ fn main() -> Fallible<()> {
         "holders_share_call_keys" => finish(virtual_time()?, holders_share_call_keys::run()),
         "old_ticket_opens_namesake" => finish(virtual_time()?, old_ticket_opens_namesake::run()),
         "late_free" => late_free::run(),
-        "neighbours_send_keeps_ledger" => finish(virtual_time()?, neighbours_send_keeps_ledger::run()),
         "neighbours_share_does_not_follow" => {
             finish(virtual_time()?, neighbours_share_does_not_follow::run())
         }
