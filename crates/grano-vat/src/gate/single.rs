@@ -89,7 +89,7 @@ impl Gate {
         let Self { held, spec, .. } = &**self.original();
         match (held, spec.tenure.as_ref().and_then(|tenure| tenure.notary.get())) {
             (Some(held), _) => Ok(held.voucher.get().map(|it| it.to_vec()).unwrap_or_default()),
-            (None, Some(notary)) if spec.tag != 0 => notary.voucher(self.original().lasting_tag()),
+            (None, Some(notary)) if spec.tag != 0 => notary.voucher(self.original()),
             (None, _) => Ok(Vec::new()),
         }
     }

@@ -61,8 +61,8 @@ pub struct Tenure {
 
 /// Makes the [vouchers](crate::Gate::voucher) of a tenure's gates.
 pub trait Notary: fmt::Debug + Send + Sync {
-    /// For the gate with this tag, in [`MAX_VOUCHER`](grano_wire::MAX_VOUCHER) bytes at most.
-    fn voucher(&self, tag: u128) -> Result<Vec<u8>>;
+    /// For one of its gates that has a tag, in [`MAX_VOUCHER`](grano_wire::MAX_VOUCHER) bytes at most.
+    fn voucher(&self, gate: &crate::Gate) -> Result<Vec<u8>>;
 }
 
 /// Its gates that other nodes hold.

@@ -221,6 +221,18 @@ impl Cap {
         }
     }
 
+    /// If a guard of this reference has broken: a promise that fails once nothing that was sent through it can start.
+    pub fn broken_guard(&self) -> Option<Cap> {
+        let (end, guard) = self.unwrap().ok()?;
+        let fence = |cap: &Cap, guard: &Membrane| {
+            let why = guard.refusal(guard.peer.vat.now()).filter(Error::is_broken)?;
+            Some(cap.behind_ended(guard, why))
+        };
+        guard
+            .and_then(|it| fence(self, &it))
+            .or_else(|| end.inherited().and_then(|it| fence(&it.guarded, &it.guard)))
+    }
+
     /// [`Cap::end`], and all the guards on the way there as one. A promise can resolve at any moment, so whoever
     /// acts on the end must get both from one walk.
     #[inline(always)]

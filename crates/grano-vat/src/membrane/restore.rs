@@ -278,6 +278,10 @@ impl Membrane {
 
     /// `None` unless this peer let `cap`, which has no guard, out through this membrane.
     pub fn comeback(&self, cap: &Cap) -> Option<Comeback> {
+        // All who have a role share its gate, so roles alone are no share that anything could come back through.
+        if self.gates.roles().count() == self.gates.len() && self.gates.has_role() && !self.may_restore() {
+            return None;
+        }
         let was = match &cap.0 {
             Kind::Gated(gated) => match &gated.past {
                 Past::Recorded(record)

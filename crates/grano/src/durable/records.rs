@@ -9,6 +9,7 @@
 //! | `d` peer `q` root, a grant's id | nothing: that grant counts against that root's quota |
 //! | `d` peer `X` a tenant's public key, a grant's id | nothing: that grant is under one of that tenant's. `X` alone says that none is left out |
 //! | `d` peer `S` grant id, a tenant's public key | where to ask that tenant, outside the fleet, what she has minted under it |
+//! | `d` peer `B` a tenant's public key, its login's id, a share's id | that share was saved through that login, and has been revoked |
 //! | `d` peer `C` | its latest [`Closing`](crate::durable::recovery::closings::Closing) |
 //! | `d` peer `M` | the [passes](super::moves::passes) that its next term is to honour |
 //! | `d` peer `h` id | a [saved reference](super::saved_refs) that the peer holds |

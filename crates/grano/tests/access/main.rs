@@ -1,5 +1,7 @@
 //! Whose an access is, and that it stays the same by every route, on a paused clock.
 
+mod listeners;
+mod listings;
 mod page;
 mod putting_back;
 mod site;
@@ -14,6 +16,12 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 fn kind<T>(result: Result<T>) -> Option<ErrorKind> {
     result.err().map(|error| error.kind())
+}
+
+#[track_caller]
+fn assert_says<T>(result: Result<T>, text: &str) {
+    let error = result.err().expect("it must fail");
+    assert!(error.message().contains(text), "{error}");
 }
 
 #[track_caller]

@@ -13,7 +13,6 @@ use grano_vat::{
 use parking_lot::Mutex;
 
 use super::Stored;
-use super::logins::ListedShare;
 use super::open::unknown;
 use super::remote::{Probe, has_ended};
 use crate::durable::grants::record::{GrantRecord, Hidden};
@@ -88,7 +87,7 @@ impl Tenant {
     /// The reference that a hidden grant's secret stands for.
     pub async fn reopen_saved(self: &Arc<Self>, term: &Arc<LeaderTerm>, secret: &Secret) -> Result<Cap> {
         let (key, record) = self.check_hidden(term, secret)?;
-        if record.is_expired(self.services().core.date()) {
+        if record.is_expired(self.services().core.date()) || posts::has_ended(term, key)? {
             return Err(unknown());
         } else if record.is_closed() {
             return Err(Error::refused(CLOSED));
@@ -142,11 +141,11 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
         // After a takeover or a reload the key restores a new instance, and the old one's references have broken.
         return Err(live.failure().unwrap_or_else(unnamed));
     }
-    let (mut access, logins) = (tenant.save_access(&term, live.gates()).await?, live.gates().logins());
+    let mut access = tenant.save_access(&term, live.gates()).await?;
     let (place, mut batch) = (tenant.place(&term, &access, &object).await?, Batch::new());
-    let share = match logins.is_empty() {
+    let share = match live.gates().logins().is_empty() {
         true => None,
-        false => Some(tenant.list_share(&term, live.gates(), &mut access, &object, &mut batch).await?),
+        false => Some(tenant.list_share(&term, live.gates(), &mut access, &object).await?),
     };
 
     let secret = Secret::random();
@@ -163,20 +162,18 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
 
     // A release waits for this, or it could pass an acceptance that is on its way.
     let offered = term.memory(tenant.space).shares.offers.lock(id).await;
-    let (peer, unwritten) = (tenant.peer()?, Mutex::new(Some((batch, place, offered, share, logins))));
+    let (peer, unwritten) = (tenant.peer()?, Mutex::new(Some((batch, place, offered, share))));
     let accept = move |_| {
         let (tenant, term, unwritten) = (tenant.clone(), term.clone(), unwritten.lock().take());
         async move {
-            let (batch, place, offered, share, logins) =
+            let (batch, place, offered, share) =
                 unwritten.ok_or_else(|| Error::failed("it was accepted before"))?;
-            // Its holder chooses when to accept.
-            logins.failure(term.core.now()).map_or(Ok(()), Err)?;
             let host = tenant.clone();
             let writing = async move {
-                term.write_in_turn(host.space, batch).await?;
-                drop((place, offered));
-                let Some(ListedShare { id, place: _written }) = share else { return Ok(()) };
-                host.keep_if_logged_in(&term, id, &logins).await
+                if let Some(share) = share {
+                    host.write_share(&term, share).await?;
+                }
+                term.write_in_turn(host.space, batch).await.map(|()| drop((place, offered)))
             };
             tenant.services().finish(writing).await.and_then(|()| data::encode(&()))
         }

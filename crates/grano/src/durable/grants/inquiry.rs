@@ -22,6 +22,7 @@ use grano_vat::{Cap, Error, ErrorKind, Payload, PublicKey, Result, Role, turn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::bars::Saving;
 use super::open::unknown;
 use super::remote::RemoteParent;
 use super::{OneMethod, Stored, has_ended};
@@ -86,6 +87,8 @@ pub(super) enum Question {
     KeepStub(RemoteParent),
     /// The secret is a stub's.
     Reshares,
+    /// The secret is a remote parent's, under which the asker is about to save. See [`bars`](super::bars).
+    IsBarred(Saving),
 }
 
 /// A grant in this ledger, or one that it names in another.
@@ -181,6 +184,10 @@ impl Tenant {
             Question::KeepStub(stub) => {
                 let caller = turn::caller().map(|it| it.peer);
                 return encode(&self.keep_stub(&term, GrantId(subject), stub.clone(), caller).await?);
+            }
+            Question::IsBarred(saving) => {
+                let is_barred = saving.is_barred_at(&term, self.space)?;
+                return if self.group.is_leased(&term) { encode(&is_barred) } else { Err(moved()) };
             }
             Question::Reshares => {
                 let entries = self.tell_reshares(&term, subject).await?;

@@ -9,6 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use grano_ledger::Batch;
 use grano_vat::{Error, ErrorKind, Gate, Gates, Proof, Result};
 
+use super::bars::Bar;
 use super::quota::Place;
 use super::record::GrantRecord;
 use super::{Access, Grant, SavedAccess};
@@ -121,8 +122,13 @@ impl SavedAccess {
 
 /// The grant that stands between an account and a reference that is saved through its login.
 pub(super) struct ListedShare {
-    pub id: GrantId,
-    pub place: Place,
+    id: GrantId,
+    batch: Batch,
+    place: Place,
+    bars: Vec<Bar>,
+    /// The reference's.
+    gates: Gates,
+    access: SavedAccess,
 }
 
 impl Tenant {
@@ -143,7 +149,7 @@ impl Tenant {
         self.access_as_vouched(term, gates)?.with_logins(term, gates)
     }
 
-    /// Adds a grant that no ticket opens under the membranes of `gates`, and changes their `access` to lead through that.
+    /// Readies a grant that no ticket opens under the membranes of `gates`, and changes their `access` to lead through that.
     ///
     /// A hidden grant cannot be revoked, so without this only the account's end would take the reference back. It stays
     /// when the reference is dropped, as a ticket's grant would, since its re-shares may be in any ledger.
@@ -153,9 +159,8 @@ impl Tenant {
         gates: &Gates,
         access: &mut SavedAccess,
         object: &ObjectName,
-        batch: &mut Batch,
     ) -> Result<ListedShare> {
-        let mut under = access.clone();
+        let (whole, mut under, bars) = (access.clone(), access.clone(), Bar::each_for(gates, access)?);
         // A first-contact grant ends only the reference itself, so it must be no ancestor of a membrane.
         *access = SavedAccess::default();
         let first_contacts = gates.part(gates.innermost().into_iter().filter(|gate| gate.is_first_contact()));
@@ -172,10 +177,30 @@ impl Tenant {
         let record = GrantRecord {
             label: SAVED_THROUGH_A_LOGIN.into(),
             root: Some(place.root),
+            bars: bars.clone(),
             ..GrantRecord::new(proof, object.clone(), term.stamp(), self.key, under)
         };
-        self.add_grant(term, id, &record, batch)?;
-        Ok(ListedShare { id, place })
+        let mut batch = Batch::new();
+        self.add_grant(term, id, &record, &mut batch)?;
+        Ok(ListedShare { id, batch, place, bars, gates: gates.clone(), access: whole })
+    }
+
+    /// Writes that grant. Only once this has returned may anything be saved under it.
+    ///
+    /// It is judged after it is listed, so whoever ends its login or bars it either stops it or can see it.
+    pub(super) async fn write_share(&self, term: &Arc<LeaderTerm>, share: ListedShare) -> Result<()> {
+        let ListedShare { id, batch, place, bars, gates, access } = share;
+        // Its holder chooses when to accept.
+        gates.login_failure(term.core.now()).map_or(Ok(()), Err)?;
+        term.write_in_turn(self.space, batch).await?;
+        drop(place);
+        let unbarred = self.check_unbarred(term, &bars, &gates, &access).await;
+        let Err(why) = unbarred.and_then(|()| gates.login_failure(term.core.now()).map_or(Ok(()), Err))
+        else {
+            return Ok(());
+        };
+        // It is not revoked, which would bar the login after a mere lack of an answer.
+        self.end_for_good(term, vec![self.grant_key(id)]).await.and(Err(why))
     }
 
     /// For a grant that has just been written. It is taken back if a login among `gates` ended first, since whoever

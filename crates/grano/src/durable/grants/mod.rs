@@ -5,6 +5,8 @@
 
 mod access;
 mod away;
+mod bars;
+mod ending;
 mod facets;
 pub(super) mod gates;
 mod hidden;
@@ -39,7 +41,7 @@ pub use self::holders::Holder;
 pub use self::inquiry::Share;
 pub(super) use self::limits::{SavedLimits, unless_record_ends};
 pub use self::listing::GrantInfo;
-pub(super) use self::listing::Stored;
+use self::listing::Stored;
 pub use self::mint::{Decided, Grant, Mint, Undecided};
 pub(super) use self::parents::Parents;
 pub(super) use self::quota::Root;

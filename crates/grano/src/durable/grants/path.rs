@@ -70,10 +70,17 @@ impl Peer {
         // Those that are only claimed still narrow what is hers.
         let hers = hers.parents;
         let parents = grant.access(tenant.key).parents;
-        let mut ancestors: HashSet<_> = parents.keys().collect();
+        // This ledger's first, so that no other node can keep her from it.
+        let local = match tenant.ancestors(&term, parents.local.clone(), None).await {
+            Err(error) if has_ended(&error) => return Ok(false),
+            local => local?,
+        };
+        let mut ancestors: HashSet<_> =
+            parents.keys().chain(local.iter().map(|it| it.entry.share.key())).collect();
         if !hers.keys().all(|it| ancestors.contains(&it)) {
             match tenant.path_to(&term, parents).await {
-                Err(error) if has_ended(&error) => return Ok(false),
+                // That node could take its word back, so there is no such grant only if it has ended here.
+                Err(error) if has_ended(&error) && self.grant(id).await?.is_none() => return Ok(false),
                 path => ancestors.extend(path?.iter().map(Share::key)),
             }
         }

@@ -6,6 +6,7 @@ use grano_ledger::Batch;
 use grano_vat::{Gate, PublicKey, Role};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::durable::grants::bars::Bar;
 use crate::durable::grants::{Parents, RemoteParent, Root, SavedAccess, SavedLimits};
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::recovery::closings::Stamp;
@@ -83,6 +84,9 @@ pub(in crate::durable) struct GrantRecord {
     /// See [`SavedAccess::expiry`].
     #[serde(deserialize_with = "absent_in_old_records")]
     pub expiry_id: u64,
+    /// What its revocation leaves, if it was saved through logins.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub bars: Vec<Bar>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,6 +134,7 @@ impl GrantRecord {
             is_login: false,
             claimed: Some(claimed),
             expiry_id: expiry,
+            bars: Vec::new(),
         }
     }
 

@@ -18,6 +18,7 @@ use grano_vat::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::bars::Login;
 use super::open::unknown;
 use super::parents;
 use crate::durable::grants::record::GrantKey;
@@ -74,6 +75,8 @@ pub(super) struct Voucher {
     /// The parent's tenant's signature of the maker's key.
     #[serde(with = "serde_bytes")]
     vouch: Signature,
+    /// Present if the gate is a login, and the parent its account.
+    pub login: Option<Login>,
 }
 
 impl Voucher {
@@ -108,7 +111,8 @@ pub(super) async fn vouch(core: &Vat, gate: &Arc<Gate>) -> Result<Voucher> {
     let tenant = Tenant::of(&host)?;
     let term = tenant.serving().await?;
     Gates::default().with(gate)?.login_failure(core.now()).map_or(Ok(()), Err)?;
-    tenant.signed_voucher(&term, term.gates.grant_of(gate).ok_or_else(moved)?.in_place_of(gate).id)
+    term.gates.grant_of(gate).ok_or_else(moved)?;
+    tenant.voucher_of(&term, gate)
 }
 
 /// Answers a node that holds one of this node's gates. Only those who were given its name can know it.
@@ -121,10 +125,10 @@ pub(in crate::durable) async fn answer_holder(core: &Vat, id: GateId) -> Result<
 pub(in crate::durable) struct TenantsNotary(pub PublicKey, pub Weak<LeaderTerm>);
 
 impl Notary for TenantsNotary {
-    fn voucher(&self, tag: u128) -> Result<Vec<u8>> {
-        let (term, id) = self.1.upgrade().zip(GrantId::of_gate_tag(tag)).ok_or_else(moved)?;
+    fn voucher(&self, gate: &Gate) -> Result<Vec<u8>> {
+        let term = self.1.upgrade().ok_or_else(moved)?;
         let host = term.core.peer(&self.0).map(Peer::from_raw).ok_or_else(moved)?;
-        let voucher = records::to_bytes(&Tenant::of(&host)?.signed_voucher(&term, id)?);
+        let voucher = records::to_bytes(&Tenant::of(&host)?.voucher_of(&term, gate)?);
         // The gate can still be held.
         Ok(if voucher.len() > MAX_VOUCHER { Vec::new() } else { voucher })
     }
@@ -252,10 +256,11 @@ impl Tenant {
         Ok(Signet::of(&self.secret).vouch(self.grant_key(id), self.services().address(term)?))
     }
 
-    fn signed_voucher(&self, term: &LeaderTerm, id: GrantId) -> Result<Voucher> {
+    fn voucher_of(&self, term: &LeaderTerm, gate: &Gate) -> Result<Voucher> {
+        let id = GrantId::of_gate_tag(gate.lasting_tag()).ok_or_else(moved)?;
         let sign = || self.secret.sign(VOUCH_DOMAIN, &term.core.key().0);
         let vouch = *term.memory(self.space).shares.vouch.get_or_init(sign);
-        Ok(Voucher { parent: self.voucher(term, id)?, vouch })
+        Ok(Voucher { parent: self.voucher(term, id)?, vouch, login: self.login(term, gate)? })
     }
 
     /// The id in the secret of such a ticket.

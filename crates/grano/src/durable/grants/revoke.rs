@@ -86,6 +86,7 @@ impl Tenant {
                 crate::durable::posts::horizon::pass(term, key, &mut batch)?;
             }
             record.delete(key, &mut batch);
+            record.bars.iter().filter(|_| deleted.is_none()).for_each(|bar| bar.put(key, &mut batch));
             found.push((key, record.object));
         }
         // Before any wait, or a restart would bring back a ticket that has been refused.

@@ -1,13 +1,11 @@
 //! Housekeeping during a term: forgetting what is freed, and deleting records that nothing can use.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use grano_ledger::Batch;
-use grano_vat::{Error, ErrorKind, Result};
+use grano_vat::Result;
 
-use crate::durable::grants::Stored;
 use crate::durable::leadership::group::{Group, Tenant};
 use crate::durable::leadership::term::{LeaderTerm, PAGE};
 use crate::durable::objects::finding::Loaded;
@@ -106,30 +104,10 @@ pub(in crate::durable) async fn empty_trash(term: &LeaderTerm) -> Result<()> {
     Ok(())
 }
 
-fn ended() -> Error {
-    Error::new(ErrorKind::Revoked, "the grant has expired, or has lost an ancestor or its object")
-}
-
 async fn delete_dead_grants(group: &Group, term: &Arc<LeaderTerm>) -> Result<()> {
     for tenant in tenants(group) {
         let Ok(term) = &tenant.term_in(term) else { continue };
-        let unused = &AtomicUsize::new(0);
-        let delete = |dead: Vec<Stored>| async move {
-            let mut batch = Batch::new();
-            for (key, record) in dead {
-                if posts::outlasts_its_end(term, (key, &record), unused, &mut batch)? {
-                    continue;
-                }
-                if record.hidden.is_some() {
-                    posts::horizon::pass(term, key, &mut batch)?;
-                }
-                record.delete(key, &mut batch);
-                // With its record gone, no revocation could close these.
-                term.gates.all(key.id).into_iter().for_each(|gate| gate.close(ended()));
-            }
-            if batch.is_empty() { Ok(()) } else { term.write(batch)?.await }
-        };
-        tenant.for_dead_grants(term, delete).await?;
+        tenant.delete_dead_grants(term).await?;
         tenant.delete_dead_stubs(term).await?;
         posts::spared::tidy(&tenant, term).await?;
     }

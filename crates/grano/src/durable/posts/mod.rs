@@ -68,7 +68,7 @@ pub use self::drafts::post;
 pub use self::failures::FailedPost;
 pub(super) use self::office::{Office, Ringers, run, take_up};
 pub(super) use self::opening::{method, method_name, open};
-pub(super) use self::receipts::{outlasts_its_end, release};
+pub(super) use self::receipts::{has_ended, outlasts_its_end, release};
 pub(super) use self::rows::{note_release, uses_saved_ref};
 pub use self::waiting::WaitingPost;
 pub(super) use self::waiting::owed;

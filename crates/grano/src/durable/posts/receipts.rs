@@ -308,6 +308,11 @@ pub(in crate::durable) fn outlasts_its_end(
     Ok(true)
 }
 
+/// Whether a hidden grant is kept only for its receipts. No listing has it then, so it must not open.
+pub(in crate::durable) fn has_ended(term: &LeaderTerm, grant: GrantKey) -> Result<bool> {
+    Ok(term.read::<Streams>(&grant.space().receipts(grant.id))?.is_some_and(|it| it.ended.is_some()))
+}
+
 /// Deletes a hidden grant that its holder has dropped. Its receipts stay for a while, to show her that no restore has
 /// lost her letters.
 pub(in crate::durable) fn release(

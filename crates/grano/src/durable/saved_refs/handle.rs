@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::sync::Arc;
 
+use futures_util::future::Either;
 use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Parts, Result, turn};
 use tokio::sync::oneshot;
@@ -60,7 +61,8 @@ impl<T: ?Sized> Ref<T> {
     /// [`ErrorKind::Invalid`] if the host has not [allowed](crate::NodeBuilder::allow_saved_refs) it for that type, or
     /// if the reference is only borrowed or depends on a [`revocable`](Self::revocable) one, or if it is an argument
     /// that came through another node's login and was not made outright.
-    /// [`ErrorKind::Revoked`] if the share that an argument came through ends first, even if it was made outright.
+    /// [`ErrorKind::Revoked`] if the share that an argument came through ends first, even if it was made outright, or
+    /// if it came through a login, and a share that was saved through that has been revoked.
     pub fn save(this: &Self) -> impl Future<Output = Result<SavedRef<T>>> + Send + use<T> {
         let (reference, running) = (this.as_cap().clone(), Peer::current());
         let giver_revoked = turn::giver_revoked(&reference);
@@ -174,9 +176,15 @@ impl Handle {
         reference
     }
 
-    /// If the host is about to stop or to move, a promise for the reference that works once that is decided.
+    /// A promise for the reference that works next, if its guard has broken, or its host is about to stop or to move.
     fn standby(self: &Arc<Self>, reference: &Cap) -> Option<Cap> {
-        let stayed = reference.if_leaving()?;
+        let stayed = match reference.broken_guard() {
+            // New calls must not pass those that went through it.
+            Some(fence) => {
+                Either::Left(async move { Err(fence.settled().await.expect_err("it stands for an error")) })
+            }
+            None => Either::Right(reference.if_leaving()?),
+        };
         let row = self.row().ok()?;
         let (peer, host) = (Peer::from_raw(self.term.core.peer(&row.holder)?), row.ticket().ok()?.host());
         let (handle, reference, (promise, resolver)) = (self.clone(), reference.clone(), Cap::shut_promise());
