@@ -15,7 +15,7 @@ Dave's folder hands Alice a document of Carol's. Carol's node holds Dave's gate,
 
 | Option | Verdict |
 |---|---|
-| Seal the note over the lasting identity | A node only claims to host a peer. Alice's could claim Carol's key, and have her own object restored with no guard. It also mends only the first row. |
+| Seal the note over the lasting identity | It mends only the first row. (We also feared that Alice's node could claim Carol's key. It cannot: an export needs that tenant's vouch.) |
 | Follow, and treat what comes back as borrowed | It fails loudly in the first two rows, and silently in the third. |
 | **Cross again** | The next home hands the object itself to Dave's lender, where it now hands a probe. Dave writes a fresh note or record, wherever the two are by then. |
 

@@ -24,6 +24,8 @@ Only the operator knows which it was. If nobody does, a backup and a restore und
 | Close all of them at the upgrade | Only `reopen --all` can open a saved reference, and that would also revive tickets that the operator had left closed on purpose. Not built. |
 | Close those whose object has no open ticket | Such an object need never have had one. Not built. |
 
+A second model read this for 0.7.0, and agrees. It tried one more option: close them only where some ticket is still closed, which shows that `--all` was not run. That misses this very case, in which every ticket was reopened by name, and closes good references that 0.6.0 served.
+
 Its parent's revocation still ends it, and `holders` lists it.
 
 **Tests.** `a_restore_closes_a_saved_reference_whose_only_parent_is_another_tenants` in `durable/restores.rs`, and `released/restored.rs` for the floor.

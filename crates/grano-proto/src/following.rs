@@ -1,4 +1,5 @@
-//! An import that can follow a planned move of its host. See `steps::keeping` and `steps::moving`.
+//! An import of an object that has a lasting name. Unless it is barred, it follows a planned move of its host.
+//! See `steps::keeping` and `steps::moving`.
 
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicPtr;

@@ -1,4 +1,4 @@
-//! Notices from a node that only holds their guard's gate.
+//! Notices from a node that only holds their guard's gate, or whose guard expires.
 //!
 //! The gate's maker waits one term for a silent holder. So the holder passes its term on to the listener's node, as a
 //! *warrant*, and no notice starts there without one. A notice whose warrant is late waits for the next.

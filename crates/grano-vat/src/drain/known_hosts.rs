@@ -21,6 +21,13 @@ impl Cap {
         }
         self
     }
+
+    /// That key, while it is such a promise.
+    pub(crate) fn promised_host(&self) -> Option<PublicKey> {
+        let Kind::Promise(promise) = &self.end().0 else { return None };
+        let (_section, pending) = (Section::locked(), promise.pending.lock());
+        pending.known_host().copied()
+    }
 }
 
 impl Pending {

@@ -126,7 +126,7 @@ impl Vat {
         }
         flows.last += 1;
         let (is_used, dropped, starting) = Default::default();
-        let (id, warrant) = (GuardId::new(flows.last, guard.has_held()), Warrant::of(guard));
+        let (id, warrant) = (GuardId::new(flows.last, Warrant::is_needed(guard)), Warrant::of(guard));
         let flow = Arc::new(Flow { id, is_used, dropped, here: 1.into(), starting, warrant });
         flows.all.insert(key, flow.clone());
         drop(flows);
@@ -141,7 +141,7 @@ impl Vat {
             flow: flow.clone(),
             to: to.map(|session| (session.id, Arc::downgrade(session))),
         };
-        let warrants = flow.warrant.pass_on(self, id, to.map(|session| session.id));
+        let warrants = Warrant::pass_on(guard, self, id, to.map(|session| session.id));
         // Listed, so that a node that halts drops it.
         self.spawn(self.workers.current().tasks.list(either(either(keeper.run(), session_gone), warrants)))
             .detach();

@@ -1,7 +1,8 @@
-//! How long a notice may start if another node made one of its guard's gates.
+//! How long a notice may start if another node made one of its guard's gates, or if that guard expires.
 //!
 //! That node waits for this one only until the gate's term has run out. So a notice to a neighbour is judged by the
-//! term, and any other listener's node is kept informed of it.
+//! term, and any other listener's node is kept informed of it. An expiry goes the same way, since nobody may be left
+//! to recall the notice when it comes.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -16,7 +17,6 @@ use crate::gate::term::Term;
 use crate::vat::Vat;
 
 /// The terms of a guard's held gates.
-#[derive(Clone)]
 pub(super) struct Warrant(Box<[Arc<Term>]>);
 
 /// When all the warrants that this node has given will have run out.
@@ -47,20 +47,25 @@ impl Warrant {
         self.0.iter().find_map(|term| term.failure(now).filter(|_| now >= term.awaited_until()))
     }
 
-    /// Gives it to the session's other node now, if there is one. The result renews it until that is dropped.
+    /// Whether the notices that pass this guard need one at another node.
+    pub fn is_needed(guard: &Gates) -> bool {
+        guard.has_held() || guard.expiry() != Time::NEVER
+    }
+
+    /// Gives a guard's to the session's other node now, if there is one. The result renews it until that is dropped.
     pub fn pass_on(
-        &self,
+        gates: &Gates,
         vat: &Arc<Vat>,
         guard: GuardId,
         to: Option<SessionId>,
     ) -> impl Future<Output = ()> + Send + use<> {
         let renewal = to.filter(|_| guard.needs_warrant()).map(|to| {
-            let (warrant, vat) = (self.clone(), vat.clone());
-            let mut next = warrant.give(&vat, guard, to);
+            let (gates, vat) = (gates.clone(), vat.clone());
+            let mut next = Self::give(&gates, &vat, guard, to);
             async move {
                 loop {
                     vat.timers.until(next).await;
-                    next = warrant.give(&vat, guard, to);
+                    next = Self::give(&gates, &vat, guard, to);
                 }
             }
         });
@@ -68,10 +73,17 @@ impl Warrant {
     }
 
     /// Returns when to do so again.
-    fn give(&self, vat: &Arc<Vat>, guard: GuardId, to: SessionId) -> Time {
-        vat.expect_warrants();
+    fn give(gates: &Gates, vat: &Arc<Vat>, guard: GuardId, to: SessionId) -> Time {
+        if gates.has_held() {
+            vat.expect_warrants();
+        }
         let (now, rest) = (vat.now(), vat.config.lease / 4);
-        let until = self.0.iter().map(|term| term.awaited_until()).min().unwrap_or(now);
+        let term =
+            gates.terms().iter().map(|term| term.awaited_until()).min().unwrap_or(now + vat.config.lease);
+        // As after a revocation, they have a quarter of a lease. A held gate that has broken no longer knows its expiry.
+        let expiry = Some(gates.expiry())
+            .filter(|_| !gates.has_held() || !gates.failure(now).is_some_and(|it| it.is_broken()));
+        let until = expiry.map_or(term, |expiry| term.min(expiry.min(term) + rest));
         let is_given = vat.lock().give_warrant(to, guard, until);
         // A term that is nearly over may be renewed at any moment.
         now + if is_given { rest.min((until - now) / 2).max(TICK) } else { TICK }

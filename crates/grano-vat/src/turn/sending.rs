@@ -12,6 +12,7 @@ use super::context::{Context, Serving, call_number, is_for_share, trace, with, w
 use super::strand::Strand;
 use crate::call::{Control, Message, Payload, Recipient, Responder};
 use crate::cap::Cap;
+use crate::gate::Gates;
 use crate::owed::{Cause, Token};
 use crate::peer::Peer;
 
@@ -26,6 +27,9 @@ pub(crate) fn prepare(payload: &mut Payload) {
             continue;
         }
         cap.unmark();
+        if cap.is_pending() {
+            with_call(|Serving { object, gates, .. }| gate_if_itself_later(cap, object, gates));
+        }
         let Some(id) = cap.object().map(|object| object.id()) else { continue };
         with_call(|Serving { object, gates, .. }| {
             if id == object && !gates.is_empty() && Rule::SelfKeepsGates.holds() {
@@ -34,6 +38,23 @@ pub(crate) fn prepare(payload: &mut Payload) {
             }
         });
     }
+}
+
+/// The same for a promise that may settle on the object, as a saved reference to itself does. Any membrane goes on by
+/// itself, so only a first-contact gate would be missing.
+#[inline(never)]
+fn gate_if_itself_later(promise: &mut Cap, object: ObjectId, gates: &Gates) {
+    if !gates.iter().any(|gate| gate.is_first_contact()) || !Rule::SelfKeepsGates.holds() {
+        return;
+    }
+    let Some(peer) = super::peer().filter(|peer| promise.promised_host() == Some(peer.key)) else { return };
+    let (gates, may_become_guarded) = (gates.clone(), promise.may_become_guarded() || promise.is_guarded());
+    let gate = move |cap: Cap| match cap.object() {
+        Some(it) if it.id() == object => cap.through_all(&gates).unwrap_or_else(Cap::broken),
+        _ => cap,
+    };
+    *promise = peer.copy_promise(promise, promise.awaits_of_copy(), |_| false, gate).hosted_by(peer.key);
+    promise.set_may_become_guarded(may_become_guarded);
 }
 
 /// The running call may be about to wait for a message to one of these.

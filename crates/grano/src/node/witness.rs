@@ -14,6 +14,12 @@ impl Settings {
     pub(super) fn with_a_witness(mut self) -> Result<Self> {
         let Some(folder) = self.data_dir().filter(|_| self.witness.is_none()) else { return Ok(self) };
         let folder = real_path(folder)?;
+        // A new container has lost what /dev/shm knew, so nothing else would show it.
+        if self.keepers.is_empty() && is_in_volume(&folder) {
+            let why = "with no keepers, a snapshot of GRANO_VOLUME would revive revoked tickets: give the node \
+                       `.witness(path)`, with a path in a second volume, which lasts and is never rolled back";
+            return Err(Error::new(ErrorKind::Invalid, why));
+        }
         let is_temporary = folder.parent() == Some(&real_path(&env::temp_dir())?);
         let witness = beside(&folder).or_else(|| is_temporary.then(|| of_temporary(&folder))?);
         // Keepers show a rollback too.
@@ -27,6 +33,11 @@ impl Settings {
         (self.witness, self.witness_may_vanish) = (witness, true);
         Ok(self)
     }
+}
+
+fn is_in_volume(folder: &Path) -> bool {
+    let volume = env::var_os("GRANO_VOLUME").filter(|it| !it.to_string_lossy().trim().is_empty());
+    volume.is_some_and(|it| real_path(it.as_ref()).is_ok_and(|volume| folder.starts_with(volume)))
 }
 
 /// One folder has one witness, by whichever link it is reached.

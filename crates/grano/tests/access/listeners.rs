@@ -1,10 +1,14 @@
 //! References that came in through a share.
 
-use grano::{ErrorKind, Result};
+use std::sync::{Arc, Mutex};
+
+use grano::testing::{Network, give};
+use grano::{ErrorKind, Ref, Result};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::page::Page;
 use crate::site::Site;
-use crate::{HOUR, assert_says, kind};
+use crate::{HOUR, MINUTE, assert_says, kind};
 
 #[tokio::test(start_paused = true)]
 async fn an_inbox_takes_another_inbox_that_has_the_same_role_but_an_expiry_still_borrows() -> Result<()> {
@@ -44,4 +48,40 @@ async fn a_saved_listener_gets_its_first_notice_after_its_sharer_has_restarted()
     board.announce("ear", "doc").await?;
     site.restart(0).await?;
     board.announce("ear", "doc").await
+}
+
+/// It takes the time of each notice.
+struct Ear(Arc<Mutex<Vec<Instant>>>);
+
+#[grano::object]
+impl Ear {
+    pub async fn hear(&mut self) {
+        self.0.lock().unwrap().push(Instant::now());
+        sleep(MINUTE / 600).await;
+    }
+}
+
+struct Crier;
+
+#[grano::object]
+impl Crier {
+    pub fn cry(&self, ear: Ref<Ear>) -> Result<()> {
+        (0..300).try_for_each(|_| ear.oneway().hear())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn notices_have_a_quarter_of_a_lease_after_an_expiry_though_their_sender_is_dead() -> Result<()> {
+    for is_killed in [false, true] {
+        let (network, heard, second) = (Network::new(), Arc::<Mutex<Vec<_>>>::default(), MINUTE / 60);
+        let (carol, alice) = (network.peer().await, network.peer().await);
+        let (expiry, crier) = (Instant::now() + second * 4, carol.host(Crier).expires_in(second * 4));
+        give(&carol, &crier, &alice).await?.cry(alice.host(Ear(heard.clone()))).await?;
+        sleep_until(expiry - second).await;
+        is_killed.then(|| network.kill(&carol));
+        sleep(MINUTE).await;
+        let late = *heard.lock().unwrap().last().unwrap() - expiry;
+        assert!(second * 2 < late && late <= second * 26 / 10, "{is_killed}: {late:?}");
+    }
+    Ok(())
 }

@@ -1,5 +1,8 @@
 //! A listing leaves out only what can never open again, and a revoked share stays revoked.
 
+use std::collections::BTreeSet;
+
+use futures_util::future::try_join_all;
 use grano::{GrantId, Peer, Ref, Result};
 
 use crate::page::{Page, share};
@@ -124,4 +127,28 @@ async fn a_stranger_who_claims_her_login_cannot_bar_it() -> Result<()> {
     assert!(disguised.unshare(tree(&acme, alice.account).await?[0]).await?);
     assert_says(gift.put("again", &disguised).await, BARRED);
     gift.put("hers", &alice.home).await
+}
+
+/// Bob has more than one answer holds.
+#[tokio::test(start_paused = true)]
+async fn a_tree_has_all_its_reshares_on_another_node_however_many_anybody_has_there() -> Result<()> {
+    const BOBS: usize = 20_100;
+    let site = Site::start().await?;
+    let (acme, dave) =
+        (site.tenant(0, "acme", &["alice", "bob"]).await?, site.tenant(1, "dave", &["doc"]).await?);
+    let (alice, bob) = (site.user(&acme, "alice").await?, site.user(&acme, "bob").await?);
+    for user in [&alice, &bob] {
+        user.home.put("doc", site.shared(&dave, "doc").await?).await?;
+    }
+    let (thiefs, bobs) = (share(&alice.home.get("doc").await?).await?, bob.home.get("doc").await?);
+    let mut minted = BTreeSet::new();
+    while minted.len() < BOBS {
+        minted.extend(
+            try_join_all((0..300).map(|_| share(&bobs))).await?.iter().map(|it| it.grant_id().to_string()),
+        );
+    }
+    assert_eq!(tree(&acme, alice.account).await?, [thiefs.grant_id()]);
+    let listed = tree(&acme, bob.account).await?;
+    assert!(listed.len() == BOBS && listed.iter().all(|id| minted.remove(&id.to_string())));
+    Ok(())
 }

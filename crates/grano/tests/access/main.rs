@@ -2,8 +2,10 @@
 
 mod listeners;
 mod listings;
+mod namesakes;
 mod page;
 mod putting_back;
+mod routes;
 mod site;
 mod strangers;
 

@@ -101,3 +101,22 @@ async fn a_first_contact_ticket_that_is_saved_through_a_login_still_spreads_to_n
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_pages_saved_reference_to_itself_has_its_first_contact_gate_whether_or_not_it_was_open()
+-> Result<()> {
+    let site = Site::start().await?;
+    let carol = site.tenant(0, "carol", &["bank"]).await?;
+    site.bare(&carol, "bank").await?.put("own", site.shared(&carol, "bank").await?).await?;
+    let ticket = site.mint(&carol, "bank", Mint::first_contact).await?;
+    let bank = site.open(&ticket).await?;
+    let both = [bank.get("own").await?, bank.get("own").await?];
+    for own in &both {
+        assert_eq!(own.add_once(grano::CallKey::new("rent"), "paid").await, Ok(1));
+    }
+    carol.revoke(ticket.grant_id()).await?;
+    for own in &both {
+        assert_ended(own.read().await);
+    }
+    Ok(())
+}

@@ -82,6 +82,16 @@ impl Site {
         Ok(tenant)
     }
 
+    /// A tenant, wherever it is now.
+    pub async fn find(&self, name: &str) -> Result<Peer> {
+        for index in 0..=OUTSIDE {
+            if self.node(index).peers().await?.iter().any(|it| it.name() == Some(name)) {
+                return self.node(index).peer(name).await;
+            }
+        }
+        panic!("there is no {name}")
+    }
+
     pub async fn open(&self, ticket: &Ticket) -> Result<Ref<Page>> {
         self.client.open(ticket).await
     }

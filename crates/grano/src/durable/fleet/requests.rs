@@ -1,6 +1,5 @@
 //! What only the nodes of one fleet may ask of each other.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,9 +62,9 @@ pub(in crate::durable) enum Request {
     Trade(Parts, Changes),
     List,
     Program(questions::Channel, Vec<u8>),
-    Reshares(HashSet<PublicKey>),
+    Reshares(grants::Wanted),
     /// To a seed, which asks everybody.
-    AllReshares(HashSet<PublicKey>),
+    AllReshares(grants::Wanted),
     Trace(PublicKey),
     Revive {
         tenant: PublicKey,
@@ -151,8 +150,8 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::Revive { tenant, home } => to_bytes(&moves::revive(groups, tenant, home).await?),
             Request::Arriving(source) => to_bytes(&retirement::arriving(groups, source)?),
             Request::Bequeath(removals) => to_bytes(&bequests::inherit(own, removals).await?),
-            Request::Reshares(hosts) => to_bytes(&grants::reshares(groups, hosts).await?),
-            Request::AllReshares(hosts) => to_bytes(&grants::all_reshares(groups, hosts).await),
+            Request::Reshares(wanted) => to_bytes(&grants::reshares(groups, wanted).await?),
+            Request::AllReshares(wanted) => to_bytes(&grants::all_reshares(groups, wanted).await),
             Request::IsListed => to_bytes(&()),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
             Request::Changed(node, change) => to_bytes(&news::hear(groups, node, change).await?),

@@ -46,7 +46,7 @@ pub use self::mint::{Decided, Grant, Mint, Undecided};
 pub(super) use self::parents::Parents;
 pub(super) use self::quota::Root;
 pub(super) use self::remote::{RemoteParent, Signet, TenantsNotary, answer_holder, has_ended};
-pub(super) use self::reshares::{all_reshares, reshares};
+pub(super) use self::reshares::{Wanted, all_reshares, reshares};
 pub(super) use self::saved_access::{OldAccess, SavedAccess};
 pub(super) use self::suspension::suspended;
 pub use self::tree::{GrantTree, GrantTreeEntry};

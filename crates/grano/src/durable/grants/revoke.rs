@@ -8,6 +8,7 @@ use grano_vat::{Error, ErrorKind, Gate, PublicKey, Result, Vat, turn};
 use crate::durable::grants::record::GrantRecord;
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::{LeaderTerm, PAGE};
+use crate::durable::objects::finding::Loaded;
 use crate::durable::objects::kinds::Kind;
 use crate::durable::records::{self, ObjectName};
 use crate::durable::slots::shrink;
@@ -118,6 +119,26 @@ impl Tenant {
             term.outlast_old_loans().await;
             Ok(closed.len())
         })
+    }
+
+    /// See [`Peer::delete`].
+    pub async fn delete_restored(self: Arc<Self>, name: ObjectName) -> Result<bool> {
+        let (term, why, services) = (self.serving().await?, super::deleted(), self.group.services.clone());
+        turn::close_own_gates(&why);
+        let patience = term.patience_for_revoking(&services.core);
+        let deleting = async move {
+            // Held to the end, so that no open which has passed its gate makes another instance meanwhile.
+            let mut slot = self.slot(&term, &name).await;
+            // Only the last gate is its own. One in hand may have a saved object's before that.
+            let own =
+                slot.as_mut().and_then(Loaded::reference).and_then(|it| it.gates().iter().next().cloned());
+            let has_any = own.is_some() || term.has_any(self.space.grants_of(&name))?;
+            own.iter().for_each(|gate| gate.close(why.clone()));
+            self.revoke_all(&term, &name, &name, &why).await?;
+            drained(&self.services().core, own.as_slice()).await;
+            Ok(has_any)
+        };
+        services.finish_within(patience, deleting).await
     }
 
     /// Revokes every grant of one object, which is the deleted one or its facet.

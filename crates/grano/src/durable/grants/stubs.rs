@@ -97,7 +97,7 @@ impl Tenant {
                 .map_or(true, |(_, it)| it.remote_parents.iter().any(|it| subject(it.key()) == asked))
         };
         let roots = Box::new(self.all_grants(term, None, PAGE).filter(is_under));
-        let mut tree = GrantTree::of(self.clone(), term.clone(), roots);
+        let mut tree = GrantTree::of(self.clone(), term.clone(), roots, false);
         let mut entries = tree.next_page(MAX_ENTRIES).await?;
         if !tree.next_page(1).await?.is_empty() {
             return Err(Error::failed(format!("it has over {MAX_ENTRIES} under that grant")));

@@ -52,13 +52,13 @@ impl Peer {
             Some(id) => Box::new(listing::read(&term, tenant.grant_key(id))?.into_iter().map(Ok)),
             None => Box::new(tenant.all_grants(&term, None, PAGE).filter(is_root)),
         };
-        Ok(GrantTree::of(tenant, term, roots))
+        Ok(GrantTree::of(tenant, term, roots, root.is_none()))
     }
 }
 
 impl GrantTree {
-    pub(super) fn of(tenant: Arc<Tenant>, term: Arc<LeaderTerm>, roots: Level) -> Self {
-        Self(Part::new(tenant.clone(), term, roots, false), Grafter::new(tenant))
+    pub(super) fn of(tenant: Arc<Tenant>, term: Arc<LeaderTerm>, roots: Level, is_whole: bool) -> Self {
+        Self(Part::new(tenant.clone(), term, roots, false), Grafter::new(tenant, is_whole))
     }
 
     /// Up to `limit` more entries, or none at the end. Mints and revocations go on between pages.

@@ -83,7 +83,15 @@ impl Peer {
     /// After an error some may still stand, so try again.
     ///
     /// Its key cannot be used again, so that no old ticket can ever reach a new object.
+    ///
+    /// For a type with a [`restore`](crate::NodeBuilder::restore) function, call this once that function has stopped finding
+    /// the object. It ends the instance in memory and every grant of that key, and returns whether there was any. The key may then be used again.
     pub async fn delete<T: Interface + ?Sized>(&self, key: &str) -> Result<bool> {
+        let tenant = Tenant::of(self)?;
+        let name = tenant.services().kinds.name::<T>(key)?;
+        if let Some(Kind::Restored(_)) = tenant.kind(&name) {
+            return tenant.delete_restored(name).await;
+        }
         self.delete_saved(self.saved_name::<T>(key)?.1).await
     }
 
