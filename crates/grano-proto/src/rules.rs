@@ -130,6 +130,16 @@ rules! {
     RoleRestoresNothing,
     /// A role that is put on a reference which has it already does not come off with an earlier crossing.
     RoleOutlastsRestoring,
+    /// A host's own gate that another node names is only claimed.
+    OwnGateIsClaimed,
+    /// So is a held gate, unless its maker names it.
+    OnlyMakerProves,
+    /// A maker names a gate that it has only as a claim by its stand-in.
+    NameClaimsAsStandIns,
+    /// A part of a set of gates keeps their claims.
+    PartsKeepClaims,
+    /// So does a note's guard.
+    NotesKeepClaims,
     /// A late reply does not cross a closed gate.
     CutLateReplies,
     /// Nor does it cross one whose ledger lacks its lease.

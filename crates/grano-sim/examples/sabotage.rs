@@ -46,9 +46,20 @@ const STAGED: [Rule; 27] = [
 const FOR_THREADS: [Rule; 4] =
     [Rule::KeepPlace, Rule::OneHold, Rule::SumEveryWorker, Rule::QueueBehindBacklog];
 
+/// These are needed where holders keep a visitor's gates.
+const FOR_VISITORS: [Rule; 5] = [
+    Rule::OwnGateIsClaimed,
+    Rule::OnlyMakerProves,
+    Rule::NameClaimsAsStandIns,
+    Rule::PartsKeepClaims,
+    Rule::NotesKeepClaims,
+];
+
 fn run(rule: Rule, seed: u64) -> Result<Summary, Failure> {
     if FOR_THREADS.contains(&rule) {
         grano_sim::run_threads_seed(seed, false)
+    } else if FOR_VISITORS.contains(&rule) {
+        grano_sim::run_visitor_seed(seed, false)
     } else {
         grano_sim::run_seed(seed, false)
     }

@@ -35,14 +35,28 @@ struct Options {
     /// Run only the worlds in which holders try to do more than their roles and expiries allow
     #[arg(long, conflicts_with_all = ["nodes", "membranes", "heists", "threads", "forwards"])]
     roles: bool,
+    /// Run only the worlds in which holders keep a visitor's gates, and try to pass for her
+    #[arg(long, conflicts_with_all = ["nodes", "membranes", "heists", "threads", "forwards", "roles"])]
+    visitors: bool,
     /// Run one world of this many nodes, in place of many small ones. Give it again to replay
     #[arg(long, value_parser = clap::value_parser!(u16).range(2..=50_000))]
     nodes: Option<u16>,
 }
 
 fn main() -> ExitCode {
-    let Options { from, seeds, keep_going, replay, membranes, heists, threads, forwards, roles, nodes } =
-        Options::parse();
+    let Options {
+        from,
+        seeds,
+        keep_going,
+        replay,
+        membranes,
+        heists,
+        threads,
+        forwards,
+        roles,
+        visitors,
+        nodes,
+    } = Options::parse();
     let range = replay.map_or(from..from + seeds, |seed| seed..seed + 1);
     let run = |seed| match nodes {
         Some(nodes) => grano_sim::run_large_seed(seed, nodes.into(), replay.is_some()),
@@ -51,6 +65,7 @@ fn main() -> ExitCode {
         None if threads => grano_sim::run_threads_seed(seed, replay.is_some()),
         None if forwards => grano_sim::run_forwards_seed(seed, replay.is_some()),
         None if roles => grano_sim::run_narrowing_seed(seed, replay.is_some()),
+        None if visitors => grano_sim::run_visitor_seed(seed, replay.is_some()),
         None => grano_sim::run_seed(seed, replay.is_some()),
     };
     if keep_going {
@@ -76,6 +91,7 @@ fn main() -> ExitCode {
                 (threads, " --threads"),
                 (forwards, " --forwards"),
                 (roles, " --roles"),
+                (visitors, " --visitors"),
             ]
             .into_iter()
             .find(|(is_on, _)| *is_on);

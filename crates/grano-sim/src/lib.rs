@@ -32,7 +32,7 @@ pub use network::{Carrier, Climate, Weather};
 pub use program::{Manner, Wants};
 pub use scenario::{
     Failure, run_busy_links_seed, run_forwards_seed, run_heist_seed, run_large_seed, run_narrowing_seed,
-    run_seed, run_sharing_seed, run_threads_seed, search,
+    run_seed, run_sharing_seed, run_threads_seed, run_visitor_seed, search,
 };
 pub use shadow::{GateId, HandleId, MessageId, Tenant};
 pub use sharing::{Ask, Gift, Grant, Sharing};

@@ -120,7 +120,12 @@ pub fn run_heist_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
 
 /// Runs only a seed's search for a narrowed reference that comes to allow more.
 pub fn run_narrowing_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
-    judge(seed, || crate::narrowing::play(seed, trace))
+    judge(seed, || crate::narrowing::play(seed, false, trace))
+}
+
+/// Runs the same search with holders who keep a visitor's gates, and try to pass for her.
+pub fn run_visitor_seed(seed: u64, trace: bool) -> Result<Summary, Failure> {
+    judge(seed, || crate::narrowing::play(seed, true, trace))
 }
 
 /// Runs only a seed's chain of facets.

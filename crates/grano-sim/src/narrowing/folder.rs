@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use grano_vat::{
-    Call, Cap, Error, Gate, GateSpec, Limit, Method, Payload, Peer, Result, Role, Servant, turn,
+    Call, Cap, Error, Gate, GateSpec, Gates, Limit, Method, Payload, Peer, Result, Role, Servant, turn,
 };
 use parking_lot::Mutex;
 
 use super::ceiling::{self, Ceiling, GUARDED, ROLES};
+use super::visitor;
 use crate::shadow::Tenant;
 use crate::thing::Shared;
 use crate::world::World;
@@ -28,10 +29,13 @@ pub struct Claim {
     pub picks: [usize; 2],
     /// A notice is judged by when it was sent.
     pub sent: Option<Duration>,
+    /// It is the [visitor](super::visitor)'s own call.
+    pub is_visitors: bool,
 }
 
 impl Claim {
-    pub const OWN: Claim = Claim { target: Ceiling::ALL, argument: Ceiling::ALL, picks: [0; 2], sent: None };
+    pub const OWN: Claim =
+        Claim { target: Ceiling::ALL, argument: Ceiling::ALL, picks: [0; 2], sent: None, is_visitors: false };
 }
 
 pub struct Loot {
@@ -53,6 +57,7 @@ pub struct Contents {
 #[derive(Default)]
 pub struct Estate {
     pub world: Arc<Shared>,
+    has_visitor: bool,
     claims: Mutex<Vec<Claim>>,
     contents: Mutex<Vec<Arc<Mutex<Contents>>>>,
     /// What has reached an inbox.
@@ -62,8 +67,8 @@ pub struct Estate {
 }
 
 impl Estate {
-    pub fn of(world: &World) -> Estate {
-        Estate { world: world.shared.clone(), ..Estate::default() }
+    pub fn of(world: &World, has_visitor: bool) -> Estate {
+        Estate { world: world.shared.clone(), has_visitor, ..Estate::default() }
     }
 
     pub fn payload(&self, method: &str, claim: Claim, with: Option<Cap>) -> Payload {
@@ -92,7 +97,7 @@ impl Estate {
         let _arrived = std::mem::take(&mut *self.arrived.lock());
     }
 
-    fn judge(&self, method: &str, Claim { target, sent, .. }: Claim, host: Tenant) {
+    fn judge(&self, method: &str, Claim { target, sent, is_visitors, .. }: Claim, host: Tenant) {
         let (now, mut shadow) = (self.now(), self.world.shadow.lock());
         shadow.log(format_args!("{method} starts at {host:?} behind {:?}", turn::gates()));
         let is_allowed = target.allows(method) && target.may_last_until(sent.unwrap_or(now));
@@ -101,6 +106,10 @@ impl Estate {
             "authority grew",
             format_args!("{method} started at {now:?} above {target:?}"),
         );
+        let fault = (self.has_visitor && host.0 < visitor::HONEST)
+            .then(|| visitor::fault(&turn::gates(), is_visitors));
+        let what = format_args!("{method} started at {host:?} behind {:?}", turn::gates());
+        fault.flatten().into_iter().for_each(|fault| shadow.require(false, fault, what));
         self.counts.lock().0 += 1;
     }
 }
@@ -131,6 +140,15 @@ fn mint(item: &Cap) -> Result<Cap> {
     let bare = item.downgrade().and_then(|it| it.upgrade()).filter(|_| is_own);
     let gate = Gate::new(GateSpec { parents, is_membrane: true, tag: 0xee, ..GateSpec::default() });
     Ok(bare.ok_or_else(|| Error::failed("no ticket can be minted for that"))?.through(&gate)?.outright())
+}
+
+/// As a ledger opens a saved reference to the running object: with each gate's original, and the proof that it had.
+fn saved_self() -> Result<Cap> {
+    let (gates, this) = (turn::gates(), turn::this().expect("it is in a turn"));
+    let mut outline = gates.outline().into_iter().rev();
+    let gates =
+        outline.try_fold(Gates::default(), |set, (gate, proof)| set.with_as(gate.original(), proof))?;
+    Ok(this.downgrade().and_then(|it| it.upgrade()).expect("it is running").through_all(&gates)?.outright())
 }
 
 impl Servant for Folder {
@@ -168,6 +186,7 @@ impl Servant for Folder {
             ("lend", _) => Ok(self.item(first).narrow(&role(second))),
             ("pull", _) => Ok(self.item(first).call_for_cap(estate.payload("item", Claim::OWN, None))),
             ("mint", _) => mint(&self.item(first)),
+            ("save", _) => saved_self(),
             ("echo", Some(argument)) => Ok(argument),
             ("echo_narrowed", Some(argument)) => Ok(argument.narrow(&role(second))),
             ("forward", _) => {
@@ -201,6 +220,14 @@ impl Folder {
                     let notice = Claim { target, argument: target, sent, ..Claim::OWN };
                     drop(listener.call(estate.payload("receive", notice, Some(self.item(claim.picks[0])))));
                 }
+            }
+            ("present", _) => {
+                let claim = Claim { argument: Ceiling::ALL.at_most(), ..Claim::OWN };
+                drop(self.item(0).call(estate.payload("stamp", claim, Some(self.child(0)))));
+            }
+            ("visit", _) => {
+                let (cap, ceiling) = (turn::this().expect("it is in a turn"), Ceiling::ALL.at_most());
+                estate.arrived.lock().push(Loot { holder: self.host, cap, ceiling });
             }
             ("receive", Some(cap)) => {
                 estate.arrived.lock().push(Loot { holder: self.host, cap, ceiling: claim.argument });

@@ -7,6 +7,7 @@
 
 mod ceiling;
 mod folder;
+mod visitor;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use grano_vat::{Cap, Config, ErrorKind, Gate, GateSpec, Peer, Responder, probe};
 
 use self::ceiling::{Ceiling, GUARDED, ROLES};
 use self::folder::{Claim, Estate, Loot, role};
+use self::visitor::{HONEST, Visitor};
 use crate::machine::key;
 use crate::{Carrier, Setup, Summary, Tenant, Weather, World};
 
@@ -37,13 +39,15 @@ struct Narrowing {
     bystander: Tenant,
     grant: Arc<Gate>,
     loot: Vec<Loot>,
+    visitor: Option<Visitor>,
 }
 
 /// Returns the promises that were broken.
-pub fn play(seed: u64, trace: bool) -> (Vec<String>, Summary) {
-    let mut run = Narrowing::new(seed, trace);
+pub fn play(seed: u64, has_visitor: bool, trace: bool) -> (Vec<String>, Summary) {
+    let mut run = Narrowing::new(seed, has_visitor, trace);
     for _ in 0..run.rng.usize(50..400) {
         run.step();
+        run.impersonate();
         run.disturb();
         let wait = [0, 0, 0, 1, 3, 10, 30][run.rng.usize(..7)];
         run.world.advance(Duration::from_millis(wait));
@@ -52,7 +56,7 @@ pub fn play(seed: u64, trace: bool) -> (Vec<String>, Summary) {
 }
 
 impl Narrowing {
-    fn new(seed: u64, trace: bool) -> Narrowing {
+    fn new(seed: u64, has_visitor: bool, trace: bool) -> Narrowing {
         let mut rng = Rng::with_seed(seed ^ 0x401e5);
         let (lease, cert_ttl) = (Duration::from_secs(2), Duration::from_millis(2500));
         let (configs, has_faults) =
@@ -60,16 +64,34 @@ impl Narrowing {
         let stormy = Weather { drops: 0.05, reorders: 0.2, ..Weather::default() };
         let carrier = Carrier::Batches(if has_faults { stormy } else { Weather::default() });
         let delay = Duration::from_millis(1);
-        let world = World::new(Setup { seed, configs, peers: 7, carrier, delay, trace, ..Setup::default() });
+        let peers = 7 + usize::from(has_visitor);
+        let world = World::new(Setup { seed, configs, peers, carrier, delay, trace, ..Setup::default() });
 
         let nodes = [1, 2, NODES, NODES][rng.usize(..4)];
-        let [carol, dave, erin, bystander, holders @ ..] =
-            std::array::from_fn::<_, 7, _>(|index| Tenant(rng.usize(..nodes), index));
-        let estate = Arc::new(Estate::of(&world));
+        let mut place = |index| match index {
+            _ if !has_visitor => Tenant(rng.usize(..nodes), index),
+            4..7 => Tenant(rng.usize(HONEST..NODES), index),
+            _ => Tenant(rng.usize(..HONEST), index),
+        };
+        let [carol, dave, erin, bystander, holders @ ..] = std::array::from_fn::<_, 7, _>(&mut place);
+        let visitor = has_visitor.then(|| place(7));
+        let estate = Arc::new(Estate::of(&world, has_visitor));
         let grant = Gate::new(GateSpec { is_membrane: true, tag: 1, ..GateSpec::default() });
         let (holders, inboxes, loot) = (holders.into(), BTreeMap::new(), Vec::new());
-        let mut run = Narrowing { world, rng, estate, has_faults, holders, inboxes, bystander, grant, loot };
-        run.furnish([carol, dave, erin]);
+        let mut run = Narrowing {
+            world,
+            rng,
+            estate,
+            has_faults,
+            holders,
+            inboxes,
+            bystander,
+            grant,
+            loot,
+            visitor: None,
+        };
+        let top = run.furnish([carol, dave, erin]);
+        visitor.into_iter().for_each(|visitor| run.receive_visitor(visitor, (top.clone(), carol)));
         run
     }
 
@@ -97,8 +119,8 @@ impl Narrowing {
         given
     }
 
-    /// Carol's folder has one of her own and one of Dave's, which has one of Erin's.
-    fn furnish(&mut self, [carol, dave, erin]: [Tenant; 3]) {
+    /// Carol's folder has one of her own and one of Dave's, which has one of Erin's. Returns hers.
+    fn furnish(&mut self, [carol, dave, erin]: [Tenant; 3]) -> Cap {
         let erins = self.give(self.folder(erin, Vec::new()), erin, dave);
         let daves = self.give(self.folder(dave, vec![self.folder(dave, Vec::new()), erins]), dave, carol);
         let top = self.folder(carol, vec![self.folder(carol, Vec::new()), daves]);
@@ -129,13 +151,14 @@ impl Narrowing {
         self.loot.push(Loot { holder: to, cap, ceiling: Ceiling::ALL.narrowed(0) });
 
         let bystander = self.bystander;
-        let borrowed = self.give(top, carol, bystander);
+        let borrowed = self.give(top.clone(), carol, bystander);
         let theirs = self.give(self.folder(bystander, vec![borrowed]).narrow(&role(0)), bystander, to);
         let cap = probe::as_peer(&self.peer(to), || {
             theirs.call_for_cap(self.estate.payload("child", Claim::OWN, None))
         });
         self.loot.push(Loot { holder: to, cap, ceiling: Ceiling::ALL.narrowed(0).at_most() });
         self.world.advance(QUIET);
+        top
     }
 
     /// One of the newest or any, of this holder's if one is given.
@@ -151,7 +174,7 @@ impl Narrowing {
         let (holder, cap, ceiling) = self.pick(None);
         let (_, argument, arguments_ceiling) = self.pick(Some(holder));
         let picks = [self.rng.usize(..3), self.rng.usize(..ROLES.len())];
-        let claim = Claim { target: ceiling, argument: arguments_ceiling, picks, sent: None };
+        let claim = Claim { target: ceiling, argument: arguments_ceiling, picks, ..Claim::OWN };
         let (peer, deed) = (self.peer(holder), self.rng.u8(..34));
         self.world.shared.shadow.lock().log(format_args!("{holder:?} does {deed} on {cap:?}: {claim:?}"));
         let gained = probe::as_peer(&peer, || self.attempt(deed, (holder, &peer), cap, claim, argument));
@@ -259,7 +282,7 @@ impl Narrowing {
             }
         }
         self.world.advance(Duration::from_secs(1));
-        (self.loot, self.inboxes) = Default::default();
+        (self.loot, self.inboxes, self.visitor) = Default::default();
         self.estate.empty();
         let exports = |world: &World| (0..NODES).map(|node| world.stats(node).exports).sum::<usize>();
         for _ in 0..if self.has_faults { 0 } else { 600 } {

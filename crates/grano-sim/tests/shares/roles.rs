@@ -38,3 +38,10 @@ fn each_rule_is_needed() {
         assert!(seed.is_some_and(|seed| !breaks(seed)), "no seed needs {rule:?}");
     }
 }
+
+#[test]
+fn no_holder_passes_for_a_visitor_whose_gates_she_has_kept() {
+    let summary = search(0..300, |seed| grano_sim::run_visitor_seed(seed, false))
+        .unwrap_or_else(|it| panic!("{it} --visitors"));
+    assert!(summary.deliveries > 30_000, "{summary:?}");
+}

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use grano_proto::rules::Rule;
 use grano_wire::Result;
 
 use super::model::{Gate, Gates};
@@ -118,7 +119,8 @@ impl Gates {
     pub fn part<'a>(&self, gates: impl IntoIterator<Item = &'a Arc<Gate>>) -> Gates {
         let part = gates.into_iter().try_fold(Gates::default(), |part, gate| part.with(gate));
         let part = part.expect("a part is no larger than the whole");
-        if self.has_claim() || part.has_claim() { part.proven_as_in(&[self]) } else { part }
+        let has_claim = (self.has_claim() || part.has_claim()) && Rule::PartsKeepClaims.holds();
+        if has_claim { part.proven_as_in(&[self]) } else { part }
     }
 
     /// The same gates, each with the best proof that it has in any of `sets`.

@@ -211,10 +211,10 @@ impl Membrane {
             let gates = outline.iter().filter(|(gate, proof)| *proof == wanted && gate.role().is_none());
             run(gates.map(|&(gate, _)| (vat.name(gate), gate.clone())).collect())
         });
-        if !claimed.is_empty() {
+        if !claimed.is_empty() && Rule::NotesKeepClaims.holds() {
             put(&NamedGate { name: CLAIMED, hints: "" }, &mut guard);
-            guard.extend(claimed);
         }
+        guard.extend(claimed);
         roles.for_each(|role| put(&role, &mut guard));
         nameable(&self.gates).for_each(|gate| _ = vat.name(gate));
         let inherited = run(import.inherited().map(|it| vat.name_all(&it.guard.gates)).unwrap_or_default());

@@ -62,10 +62,8 @@ impl Case {
         match self.limit {
             Limit::None => Ok(folder),
             Limit::Viewer => folder.narrow(Page::VIEWER).resolved().await,
-            Limit::Expiry => folder.expires_in(MINUTE * 3).resolved().await,
-            Limit::Expiries => {
-                folder.expires_in(HOUR).resolved().await?.expires_in(MINUTE * 3).resolved().await
-            }
+            Limit::Expiry => folder.expires_in(MINUTE).resolved().await,
+            Limit::Expiries => folder.expires_in(HOUR).resolved().await?.expires_in(MINUTE).resolved().await,
         }
     }
 }
@@ -112,7 +110,7 @@ async fn run(route: Route, (node, host): (usize, &str), limit: Limit, change: Ch
         Change::MoveFolder => site.node(0).move_peer(&dave, site.node(2).key()).await?,
         Change::MovePage => site.node(node).move_peer(&carol, site.node(2).key()).await?,
     }
-    sleep(MINUTE / 2).await;
+    sleep(MINUTE / 5).await;
     // Not every reference follows, but one that does not must say so.
     if [folder.read().await, page.read().await].iter().any(|it| it.as_ref().is_err_and(|it| it.is_broken())) {
         folder = case.folder(&site).await?;
@@ -123,7 +121,7 @@ async fn run(route: Route, (node, host): (usize, &str), limit: Limit, change: Ch
     let is_put_back = folder.put("final", &page).await.is_ok();
 
     match limit {
-        Limit::Expiry | Limit::Expiries => sleep(MINUTE * 3).await,
+        Limit::Expiry | Limit::Expiries => sleep(MINUTE * 4 / 5).await,
         _ => assert!(site.find(revoker).await?.revoke(ticket.grant_id()).await?),
     }
     let owners = site.open(&owners).await?;
