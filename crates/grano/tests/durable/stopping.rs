@@ -484,10 +484,11 @@ async fn a_move_serves_on_while_another_node_works_off_what_is_behind_its_gate()
         Ok(())
     };
     let meanwhile = async {
-        // The sender is refused once it has stayed behind.
+        // The sender is refused once its gate is shut.
         while payee.oneway().credit(Bytes::new()).inspect(|()| sent.set(sent.get() + 1)).is_ok() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
+        tokio::time::sleep(Duration::from_secs(1)).await;
         account.count().await.inspect(|()| drop(closed))
     };
     tokio::try_join!(bank.nodes[0].drain(), meanwhile, resolving)?;
@@ -901,18 +902,14 @@ async fn a_neighbours_send_on_a_slow_promise_holds_no_call_of_a_move() -> Result
     found.oneway().credit(Bytes::new())?;
     let bystander = give(&guest, &guest.host(Account::default()), &carol).await?;
     tokio::join!(finish_work(), async {
-        for _ in 0..3 {
+        for _ in 0..100 {
             let call = bystander.count();
             tokio::time::sleep(Duration::from_secs(1)).await;
             assert_eq!(call.now_or_never(), Some(Ok(())), "it serves");
         }
         drop(closed);
     });
-    guest.raw().vat().remove_peer(guest.raw());
-    assert_eq!(
-        (Ref::flush(&found).await.map_err(|it| it.lost().not_started), wallet.0.load(SeqCst)),
-        (Err(1), 0)
-    );
+    assert_eq!(wallet.0.load(SeqCst), 1);
     Ok(())
 }
 
@@ -1008,7 +1005,7 @@ async fn a_move_serves_on_while_a_send_waits_behind_a_long_method() -> Result<()
 }
 
 #[tokio::test]
-async fn a_move_is_put_off_again_for_a_second_session_that_falls_behind_its_gates() -> Result<()> {
+async fn a_move_waits_for_each_of_two_sessions_that_fall_behind_its_gates() -> Result<()> {
     let (bank, wallet) = (Bank::new().await?, Wallet::default());
     let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
     let (account, slow) = (alice.open::<Account>(&bank.ticket).await?, alice.host(wallet.clone()));
@@ -1026,17 +1023,14 @@ async fn a_move_is_put_off_again_for_a_second_session_that_falls_behind_its_gate
     let (closed, sent) = ([slow.as_cap().pause(), other.as_cap().pause()], Cell::new(2));
     let send =
         |payee: &Ref<Wallet>| payee.oneway().credit(Bytes::new()).inspect(|()| sent.set(sent.get() + 1));
-    send(&first)?;
+    send(&first).and(send(&second))?;
     let meanwhile = async {
-        // Each sender is refused once it has stayed behind.
-        while send(&first).is_ok() {
+        while send(&first).or(send(&second)).is_ok() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        send(&second)?;
-        let [first_closed, _second_closed] = closed;
-        drop(first_closed);
-        while send(&second).is_ok() {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+        for closed in closed {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            drop(closed);
         }
         Ok(())
     };
