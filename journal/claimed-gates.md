@@ -30,6 +30,13 @@ But gates had come to say who a caller is: for `revoke_under`, `user()`, `grant(
 
 A first try left `revocable_part` as it was, which made a claimed gate proven in any forward to another node. An existing test counted one gate too many, and so showed it.
 
+## The searches
+
+`simulate --visitors` has holders keep a visitor's gates and put them on whatever they have, among the other deeds of the search for growing authority. 20,000 seeds pass, and each of the five rules about claims is caught within 600 when it is taken out.
+At first the holders also kept the references that the visitor had called. Those lead to their own objects, which an owner rightly gets back whole, so the search saw roles come off. They now keep only the gates.
+
+The simulator has no ledger. So `access/impostors.rs` plays the same game with real tenants, logins, saved guards and a restart, and judges `revoke_under`, `user()`, `path`, call keys, the quota and the tree.
+
 ## What remains
 
 A key keeps its usual owner if the claims came with a proven share of the node that made them, since nobody else has that share. So two holders of the very same ticket of another node's, one of whom has been called by the other's guest, can meet in that guest's keys.

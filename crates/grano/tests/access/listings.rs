@@ -11,7 +11,8 @@ use crate::{HOUR, assert_ended, assert_says};
 
 const BARRED: &str = "must log in again";
 
-async fn tree(host: &Peer, root: GrantId) -> Result<Vec<GrantId>> {
+/// The grants under `root`, without logins.
+pub async fn tree(host: &Peer, root: GrantId) -> Result<Vec<GrantId>> {
     let (mut tree, mut ids) = (host.grant_tree(Some(root)).await?, Vec::new());
     loop {
         let page = tree.next_page(1000).await?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use grano_ledger::Batch;
-use grano_vat::{Error, ErrorKind, Gate, Gates, Result};
+use grano_vat::{Error, ErrorKind, Gate, Gates, MAX_GATES, Result};
 use serde::{Deserialize, Serialize};
 
 use super::SavedAccess;
@@ -80,7 +80,8 @@ impl Bar {
 
 impl Saving {
     pub fn is_barred_at(&self, term: &LeaderTerm, space: Space) -> Result<bool> {
-        for row in self.logins.iter().flat_map(|&login| term.scan(on(space, login))) {
+        // No reference has more, whatever its host asks.
+        for row in self.logins.iter().take(MAX_GATES).flat_map(|&login| term.scan(on(space, login))) {
             if records::from_bytes::<Bar>(&row?.1)?.grants.iter().all(|it| self.grants.contains(it)) {
                 return Ok(true);
             }

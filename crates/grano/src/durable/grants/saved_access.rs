@@ -114,3 +114,35 @@ impl SavedAccess {
         all.expiring(LastingExpiry { date, id: self.expiry }, vat).ok_or_else(unknown)?
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::GrantId;
+    use crate::durable::grants::record::GrantRecord;
+    use crate::durable::records::{ObjectName, from_bytes, to_bytes};
+
+    const HOST: PublicKey = PublicKey([1; 32]);
+    const PARENT: GrantKey = GrantKey { host: HOST, id: GrantId([2; 16]) };
+
+    #[test]
+    fn a_record_gives_back_the_whole_access_and_one_of_format_7_proves_no_parent() -> Result<()> {
+        let limits = SavedLimits { roles: Vec::new(), until: Some(5) };
+        let whole = SavedAccess { through: Some(3), limits, expiry: 6, ..SavedAccess::of_grant(PARENT) };
+        assert!(SavedAccess::from_end_of_record(&to_bytes(&whole))? == whole);
+        let old = SavedAccess { expiry: 0, proven: Vec::new(), ..whole.clone() };
+        assert!(
+            SavedAccess::from_end_of_record(&to_bytes(&(&whole.parents, whole.through, &whole.limits)))?
+                == old
+        );
+
+        let hidden = Some(super::super::record::Hidden { through: whole.through, holder: String::new() });
+        let (object, stamp) = (ObjectName::new("Page", "plan")?, from_bytes(&[0])?);
+        let record = GrantRecord { hidden, ..GrantRecord::new([0; 16], object, stamp, HOST, whole.clone()) };
+        let (bytes, added) =
+            (to_bytes(&record), to_bytes(&(&record.claimed, record.expiry_id, &record.bars)));
+        assert!(from_bytes::<GrantRecord>(&bytes)?.access(HOST) == whole);
+        assert!(from_bytes::<GrantRecord>(&bytes[..bytes.len() - added.len()])?.access(HOST) == old);
+        Ok(())
+    }
+}
