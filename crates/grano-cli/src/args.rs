@@ -105,7 +105,7 @@ pub(crate) enum Command {
         /// Stop when standard input closes
         #[arg(long, hide = true)]
         supervised: bool,
-        /// Only check the node's files, and start nothing. The node may be running
+        /// Only check the node's files, but for its data. The node may be running
         #[arg(long)]
         check: bool,
     },
@@ -467,6 +467,9 @@ pub(crate) enum FleetCommand {
         /// Where others will reach it
         #[arg(short, long, value_name = "HOST:PORT")]
         address: Address,
+        /// Where pages will reach it, behind a proxy [default: the URL that the fleet shares]
+        #[arg(long, value_name = "wss://..", value_parser = parse_url)]
+        url: Option<String>,
         /// One of its two keepers [default: the last two nodes of the fleet that answer]
         #[arg(long = "keeper", value_name = "NODE")]
         keepers: Vec<String>,
@@ -492,6 +495,13 @@ pub(crate) struct Rebalance {
     /// How long to watch the nodes before each round of moves, from 1s to 10m
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = parse_watch)]
     pub watch: Duration,
+}
+
+fn parse_url(text: &str) -> Result<String, String> {
+    match text.parse()? {
+        crate::config::Hint::WebSocket(url) => Ok(url),
+        _ => Err("a URL begins with wss:// or ws://".into()),
+    }
 }
 
 fn parse_watch(text: &str) -> Result<Duration, String> {

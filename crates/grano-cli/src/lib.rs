@@ -23,6 +23,7 @@
 mod admin;
 mod app;
 mod args;
+mod check;
 mod cluster;
 mod commands;
 mod config;
@@ -31,6 +32,7 @@ mod demo;
 mod failure;
 mod hooks;
 mod kinds;
+mod list;
 mod monitor;
 mod output;
 mod restart;

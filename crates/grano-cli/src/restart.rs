@@ -1,9 +1,12 @@
 //! A node that starts again by itself.
 
+use std::io::Seek;
 use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
-use crate::config::{FormerFile, NodeConfig};
+use crate::admin::Host;
+use crate::check::{ASKED_BY_NODE, Running};
+use crate::config::FormerFile;
 use crate::failure::{Exit, Failure, Outcome};
 
 pub(crate) enum Restart {
@@ -18,10 +21,13 @@ fn program() -> Command {
     Command::new(std::env::args_os().next().unwrap_or_default())
 }
 
-/// Whether the program runs, and accepts the node's files.
-pub(crate) async fn try_program(config: &NodeConfig) -> Outcome {
+/// Whether the program runs, and could start this node.
+pub(crate) async fn try_program(host: &Host) -> Outcome {
+    let mut running = tempfile::tempfile_in(&host.config.data_dir)?;
+    serde_json::to_writer(&running, &Running::of(host)?).map_err(std::io::Error::from)?;
+    running.rewind()?;
     let mut trial = tokio::process::Command::from(program());
-    trial.args(["node", "--check", "--config"]).arg(&config.path).stdin(Stdio::null());
+    trial.args(["node", "--check", "--config"]).arg(&host.config.path).env(ASKED_BY_NODE, "1").stdin(running);
     let why = match trial.output().await {
         Ok(output) if output.status.success() => return Ok(()),
         Ok(output) => format!("{}, {}", output.status, String::from_utf8_lossy(&output.stderr).trim()),

@@ -1,6 +1,9 @@
 //! `grano node`: one node, from its start to its hand-over.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{IsTerminal, Write};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -101,17 +104,6 @@ pub(crate) async fn run(
     Ok(())
 }
 
-/// Reads each file that a start reads, apart from the data. It changes nothing and binds no port.
-pub(crate) fn check(config: &NodeConfig, hooks: &Hooks) -> Outcome {
-    log_level(config)?;
-    config.check_volume()?;
-    hooks.check_settings(config)?;
-    config.check_against(secrets::read_key(&config.key_file)?.public())?;
-    grano::internals::Relays::advertise(&config.relay_tickets()?, &mut config.hints())?;
-    config.fleet_if_present()?;
-    check_admin_file(config)
-}
-
 struct Started {
     host: Arc<Host>,
     key: SecretKey,
@@ -120,8 +112,7 @@ struct Started {
 
 async fn start(mut config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<String>) -> Outcome<Started> {
     crate::stock::limit_objects_to(config.object_bytes);
-    config.check_volume()?;
-    check_data_is_there(&config)?;
+    check_places(&config)?;
     // The node sees to its own links, but OCapN dials by itself.
     if grano::Purpose::of(&config.data_dir).map_err(|error| Failure::new(Exit::Io, error))?
         == grano::Purpose::Drill
@@ -133,11 +124,7 @@ async fn start(mut config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<Strin
     let builder = config.relay_tickets()?.iter().fold(builder(&config, key.clone()), NodeBuilder::relay);
     let listening =
         kinds.register(builder.fleet(config.fleet_if_present()?)).listen(config.listen.to_string()).await;
-    let node = listening.map_err(|error| {
-        let is_io = error.message().starts_with("cannot listen on") || error.message().contains("(os error ");
-        let failure = if is_io { Failure::new(Exit::Io, error) } else { error.into() };
-        failure.context(format_args!("cannot start {}", config.path.display()))
-    })?;
+    let node = listening.map_err(|error| cannot_start(&config, error))?;
     admin::remove_staged_copies(&config.data_dir);
     let monitor = Arc::new(Monitor::new(node.clone()));
     let ocapn = start_ocapn(&node, &key, &config).await?;
@@ -157,6 +144,12 @@ async fn start(mut config: NodeConfig, kinds: &Arc<Kinds>, setback: Option<Strin
     Ok(Started { host, key, restarts })
 }
 
+pub(crate) fn cannot_start(config: &NodeConfig, error: grano::Error) -> Failure {
+    let is_io = error.message().starts_with("cannot listen on") || error.message().contains("(os error ");
+    let failure = if is_io { Failure::new(Exit::Io, error) } else { error.into() };
+    failure.context(format_args!("cannot start {}", config.path.display()))
+}
+
 /// Returns how the node is to start again, if it is.
 async fn run_until_stopped(
     started: Started,
@@ -168,10 +161,11 @@ async fn run_until_stopped(
     let Started { host, key, mut restarts } = started;
     let (mut tasks, mut restart, mut own_failure) = (JoinSet::new(), None, None);
     tasks.spawn(follow_fleet_file(host.clone()));
-    if let Some(collector) = host.config.otlp.clone() {
+    let (running, stopped) = tokio::sync::oneshot::channel::<()>();
+    let exporting = host.config.otlp.clone().map(|collector| {
         let spans = host.node.record_spans(host.config.trace_every);
-        tasks.spawn(monitor::otlp::export(spans, host.node.key(), collector));
-    }
+        tokio::spawn(monitor::otlp::export(spans, host.node.key(), collector, stopped))
+    });
     let stop = tokio::select! {
         failure = serve(&host, &key, hooks, &mut tasks, output) => Err(failure),
         failure = hooks.work(&host.node) => {
@@ -199,6 +193,8 @@ async fn run_until_stopped(
             },
         }
     }
+    drop(running);
+    OptionFuture::from(exporting).await;
     // The next start needs their ports.
     tasks.shutdown().await;
     if let (Some(ocapn), Some(_)) = (&host.ocapn, &restart) {
@@ -268,7 +264,7 @@ async fn serve(
     }
 }
 
-async fn start_ocapn(node: &Node, key: &SecretKey, config: &NodeConfig) -> Outcome<Option<Ocapn>> {
+pub(crate) async fn start_ocapn(node: &Node, key: &SecretKey, config: &NodeConfig) -> Outcome<Option<Ocapn>> {
     let Some(settings) = config.ocapn.clone() else { return Ok(None) };
     let settings = grano_ocapn::Config { dial_policy: config.dial, ..settings };
     // Not a tenant: it belongs to this node's address, so it must stay when the tenants move to a keeper.
@@ -279,20 +275,21 @@ async fn start_ocapn(node: &Node, key: &SecretKey, config: &NodeConfig) -> Outco
     Ok(Some(ocapn))
 }
 
+/// With the settings that concern neither its data nor other nodes.
+pub(crate) fn tuned(config: &NodeConfig) -> NodeBuilder {
+    let mut builder = Node::builder().lease(config.lease).cert_ttl(config.cert_ttl).grace(config.grace);
+    builder = config.memory_budget.into_iter().fold(builder, NodeBuilder::memory_budget);
+    builder = config.advertise.iter().fold(builder, NodeBuilder::advertise);
+    if config.advertises_listen() && config.listen.port != 0 {
+        builder = builder.advertise(&config.listen);
+    }
+    builder.quotas(config.quotas.clone())
+}
+
 fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
-    let mut builder = Node::builder()
-        .key(key)
-        .data_dir(&config.data_dir)
-        .lease(config.lease)
-        .cert_ttl(config.cert_ttl)
-        .grace(config.grace);
+    let mut builder = tuned(config).key(key).data_dir(&config.data_dir);
     builder = builder.keepers(config.keepers.clone()).keeps_for(config.keeps_for.clone());
     builder = builder.witness(config.witness()).dial_policy(config.dial);
-    builder = config
-        .memory_budget
-        .into_iter()
-        .fold(builder, NodeBuilder::memory_budget)
-        .quotas(config.quotas.clone());
     if config.fleet.is_some() {
         builder = builder.expect_fleet();
     }
@@ -307,12 +304,6 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
         }
         files.save_change(&change).map_err(|failure| grano::Error::failed(failure.message))
     });
-    for address in &config.advertise {
-        builder = builder.advertise(address.to_string());
-    }
-    if config.advertises_listen() && config.listen.port != 0 {
-        builder = builder.advertise(&config.listen);
-    }
     builder = builder.spares(config.spares.clone());
     if let Some(silence) = config.spare_after {
         builder = builder.spare_after(silence);
@@ -324,6 +315,22 @@ fn builder(config: &NodeConfig, key: SecretKey) -> NodeBuilder {
         builder = builder.threads(threads.get());
     }
     builder
+}
+
+/// Those in which the node writes.
+pub(crate) fn check_places(config: &NodeConfig) -> Outcome {
+    config.check_volume()?;
+    check_data_is_there(config)?;
+    for file in [&config.witness(), &config.admin_file] {
+        // A first start makes the data folder, and those above it.
+        let is_made = |folder: &Path| config.data_dir.starts_with(folder) && !folder.exists();
+        let Some(folder) = file.parent().filter(|it| !it.as_os_str().is_empty() && !is_made(it)) else {
+            continue;
+        };
+        let access = rustix::fs::access(folder, rustix::fs::Access::WRITE_OK);
+        access.map_err(std::io::Error::from).map_err(Failure::io("write", file))?;
+    }
+    Ok(())
 }
 
 /// The node would refuse too, but could not name the commands. A disk that is mounted late is worth a retry.
@@ -342,24 +349,33 @@ fn check_data_is_there(config: &NodeConfig) -> Outcome {
 
 /// Opening the data folder may raise its format, after which the earlier program could not go on in it.
 fn check_the_rest_can_start(config: &NodeConfig) -> Outcome {
-    let bind = |address: String| std::net::TcpListener::bind(address).map(drop);
     // Then the start fails before that, and can tell a second node from another program.
-    if bind(config.listen.to_string()).is_err() {
+    if try_binding(config.listen.to_string(), &|_| false).is_err() {
         return Ok(());
     }
-    config
-        .metrics
-        .iter()
-        .try_for_each(|address| bind(address.to_string()))
-        .map_err(|error| config.cannot_serve_metrics(&error))?;
-    let mut ocapn = config.ocapn.iter().flat_map(|ocapn| ocapn.listen.iter().chain(&ocapn.testing_tcp));
-    ocapn
-        .try_for_each(|address| bind(address.to_string()))
-        .map_err(|error| config.cannot_speak_ocapn(&error))?;
+    check_other_ports(config, &|_| false)?;
     check_admin_file(config)
 }
 
-fn check_admin_file(config: &NodeConfig) -> Outcome {
+/// For a port that is the node's own, it tries only the address.
+pub(crate) fn try_binding(address: impl ToSocketAddrs, is_own: &dyn Fn(u16) -> bool) -> std::io::Result<()> {
+    let mut found = Vec::from_iter(address.to_socket_addrs()?);
+    found.iter_mut().filter(|it| is_own(it.port())).for_each(|it| it.set_port(0));
+    std::net::TcpListener::bind(&found[..]).map(drop)
+}
+
+pub(crate) fn ocapn_addresses(config: &NodeConfig) -> impl Iterator<Item = SocketAddr> {
+    config.ocapn.iter().flat_map(|ocapn| ocapn.listen.into_iter().chain(ocapn.testing_tcp))
+}
+
+pub(crate) fn check_other_ports(config: &NodeConfig, is_own: &dyn Fn(u16) -> bool) -> Outcome {
+    let metrics = config.metrics.iter().try_for_each(|address| try_binding(address.to_string(), is_own));
+    metrics.map_err(|error| config.cannot_serve_metrics(&error))?;
+    let ocapn = ocapn_addresses(config).try_for_each(|address| try_binding(address, is_own));
+    ocapn.map_err(|error| config.cannot_speak_ocapn(&error))
+}
+
+pub(crate) fn check_admin_file(config: &NodeConfig) -> Outcome {
     if config.admin_file.exists() {
         admin::AdminCapability::read(&config.admin_file).map(drop)
     } else {
@@ -386,7 +402,7 @@ async fn supervisor_gone() {
     let _ = tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await;
 }
 
-fn log_level(config: &NodeConfig) -> Outcome<LevelFilter> {
+pub(crate) fn log_level(config: &NodeConfig) -> Outcome<LevelFilter> {
     let given = std::env::var_os("GRANO_LOG").unwrap_or_default();
     match given.to_string_lossy().trim() {
         "" => Ok(config.log),
@@ -408,12 +424,28 @@ fn start_logging(config: &NodeConfig, level: LevelFilter, output: Output) -> Wor
         NonBlockingBuilder::default().buffered_lines_limit(LOG_BACKLOG).lossy(true).finish(Redacted);
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     // A program built on `App` may have installed its own subscriber, which then stays.
-    let _ = if output.json || config.log_format == LogFormat::Json {
+    let is_json = output.json || config.log_format == LogFormat::Json;
+    let installed = if is_json {
         logs.json().flatten_event(true).try_init()
     } else {
         logs.with_ansi(std::io::stderr().is_terminal()).try_init()
     };
+    if installed.is_ok() {
+        std::panic::set_hook(Box::new(move |panic| log_panic(panic, is_json)));
+    }
     guard
+}
+
+/// In one line, since its text may hold what a caller has sent. The process may end before the log's thread runs.
+fn log_panic(panic: &std::panic::PanicHookInfo<'_>, is_json: bool) {
+    let place = panic.location().map(ToString::to_string).unwrap_or_default();
+    let (text, backtrace) = (panic.payload_as_str().unwrap_or_default(), Backtrace::capture());
+    let backtrace = (backtrace.status() == BacktraceStatus::Captured).then(|| backtrace.to_string());
+    let line = match is_json {
+        true => json!({ "level": "ERROR", "message": "panicked", "at": place, "text": text, "backtrace": backtrace }).to_string() + "\n",
+        false => format!("panicked at {place}: {text:?}\n{}", backtrace.unwrap_or_default()),
+    };
+    let _ = Redacted.write(line.as_bytes());
 }
 
 /// Standard error, without the tickets that others may have put in names and reasons. It is given whole lines.

@@ -52,7 +52,7 @@ mod tasks;
 mod time;
 mod wire;
 
-pub use backup::{Backup, BackupFile, Purpose, restore};
+pub use backup::{Backup, BackupFile, Purpose, owner_of, restore};
 pub use batch::{BULK, Batch, MAX_BATCH, MAX_KEY, has_bulk};
 pub use config::{BoxFuture, Config, Member, MemberId, Transport};
 pub use driver::TestBed;

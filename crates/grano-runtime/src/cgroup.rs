@@ -51,9 +51,16 @@ fn folders(groups: &str, mounts: &str, controller: &str) -> Vec<PathBuf> {
             _ => return None,
         };
         let [_, _, _, root, point, ..] = Vec::from_iter(mount.split(' '))[..] else { return None };
-        Some(Vec::from_iter(group.strip_prefix(root).ok()?.ancestors().map(|it| Path::new(point).join(it))))
+        let [root, point] = [root, point].map(unescape);
+        Some(Vec::from_iter(group.strip_prefix(root).ok()?.ancestors().map(|it| point.join(it))))
     };
     mounts.lines().filter_map(under_mount).flatten().collect()
+}
+
+/// The kernel writes these four in octal. The backslash comes last, so that nothing is undone twice.
+fn unescape(path: &str) -> PathBuf {
+    let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
+    escapes.iter().fold(path.to_owned(), |path, (escape, meant)| path.replace(escape, meant)).into()
 }
 
 #[cfg(test)]
@@ -81,6 +88,12 @@ mod tests {
         assert_eq!(limits("0::/pod/node\n", mounts, &files), Limits { memory: Some(4000), cores: Some(0.5) });
         assert_eq!(limits("0::/\n", mounts, &files), Limits::default());
         assert_eq!(limits("", "", &files), Limits::default());
+    }
+
+    #[test]
+    fn a_mount_may_have_a_backslash_or_a_space() {
+        let mounts = r"30 23 0:26 /my\134x2dnode /c\040groups rw - cgroup2 cgroup2 rw";
+        assert_eq!(limits(r"0::/my\x2dnode", mounts, &[("/c groups/memory.max", "4000")]).memory, Some(4000));
     }
 
     #[test]

@@ -46,6 +46,11 @@ pub(crate) struct FleetIds {
     pub nodes: Vec<String>,
 }
 
+fn names_key(name: &str, key: PublicKey) -> bool {
+    let start = name.split('@').next().unwrap_or_default().trim().to_lowercase();
+    !start.is_empty() && key.to_string().starts_with(&start)
+}
+
 impl Host {
     pub(super) fn fleet(&self) -> Outcome<grano::Fleet> {
         let none =
@@ -86,12 +91,16 @@ impl Host {
         Ok((chosen.iter().map(format_contact).collect(), Untold::all(untold, &keys)))
     }
 
+    /// The key of a node that has left the fleet, by its id or by that key as listings shorten it.
+    pub(super) fn retired_node(&self, name: &str) -> Option<String> {
+        let mut retired = grano::internals::retired_nodes(&self.node).into_iter();
+        retired.find(|key| name.len() >= 12 && names_key(name, *key)).map(|key| key.to_string())
+    }
+
     /// By its address, its id or the start of its key.
     pub(super) fn fleet_node(&self, name: &str) -> Outcome<PublicKey> {
-        let start = name.split('@').next().unwrap_or_default().trim().to_lowercase();
         let mut found = Vec::from_iter(self.fleet()?.everyone().filter_map(|node| {
-            let has_key = !start.is_empty() && node.key.to_string().starts_with(&start);
-            (has_key || node.hints.iter().any(|hint| hint == name)).then_some(node.key)
+            (names_key(name, node.key) || node.hints.iter().any(|hint| hint == name)).then_some(node.key)
         }));
         found.dedup();
         let [key] = found[..] else {

@@ -1,5 +1,6 @@
 //! Adding many tenants at once, each with its objects and their tickets.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -38,14 +39,12 @@ impl Host {
     /// Each tenant of the list, with the kinds and names of its objects.
     fn parse_list<'a>(
         &self,
-        list: &'a str,
+        entries: &'a [(usize, Cow<'a, str>)],
         may_mint: bool,
     ) -> Outcome<BTreeMap<&'a str, Vec<(&'a str, &'a str)>>> {
         let mut lines = BTreeSet::new();
-        for (index, line) in list.lines().enumerate().filter(|(_, line)| !line.is_empty()) {
-            let wrong =
-                |why: Failure| why.context(format_args!("nothing was added, because of line {}", index + 1));
-            lines.insert(self.parse(line).map_err(wrong)?);
+        for (number, line) in entries {
+            lines.insert(self.parse(line).map_err(|why| wrong_line(*number, why))?);
         }
         if lines.len() > MOST_LINES {
             return Err(bad_input(format!("a list can have {MOST_LINES} lines; split it")));
@@ -59,7 +58,8 @@ impl Host {
 
     /// Returns each line that names an object, with a new ticket. What exists stays as it is, so it can be repeated.
     pub(super) async fn import(&self, list: &str, may_mint: bool) -> Outcome<Vec<(String, Ticket)>> {
-        let tenants = self.parse_list(list, may_mint)?;
+        let entries = entries(list)?;
+        let tenants = self.parse_list(&entries, may_mint)?;
         let _making = self.making.read().await;
         self.node.peers().await?;
         let adding = async {
@@ -75,7 +75,8 @@ impl Host {
 
     /// The same, for tenants that are anywhere in the fleet or are to be spread over it.
     pub(super) async fn import_to_fleet(&self, list: &str, may_mint: bool) -> Outcome<Vec<(String, Ticket)>> {
-        let tenants = self.parse_list(list, may_mint)?;
+        let entries = entries(list)?;
+        let tenants = self.parse_list(&entries, may_mint)?;
         let steps = Vec::from_iter(tenants.iter().map(|(name, objects)| self.place(name, objects)));
         stream::iter(steps).buffered(PLACED_AT_ONCE).try_concat().await.map_err(partly)
     }
@@ -124,6 +125,21 @@ impl Host {
         tracing::info!(?tenant, ?kind, ?name, grant = %grant.id(), "ticket minted");
         Ok((format!("{tenant}/{kind}/{name}"), grant.into_ticket()))
     }
+}
+
+/// Each with the number of its line.
+fn entries(list: &str) -> Outcome<Vec<(usize, Cow<'_, str>)>> {
+    let mut entries = Vec::new();
+    for (line, number) in list.lines().zip(1..) {
+        let entry = crate::list::entry(line, entries.is_empty());
+        entries
+            .extend(entry.map_err(|why| wrong_line(number, bad_input(why.into())))?.map(|it| (number, it)));
+    }
+    Ok(entries)
+}
+
+fn wrong_line(number: usize, why: Failure) -> Failure {
+    why.context(format_args!("nothing was added, because of line {number}"))
 }
 
 fn partly(why: Failure) -> Failure {

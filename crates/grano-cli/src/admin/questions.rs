@@ -6,21 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use grano::{Contact, Error, PublicKey};
+use grano::{Contact, Error, LedgerStatus, PublicKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::TenantRow;
 use super::host::{Host, has_key};
 use crate::config::parse_public_key;
-use crate::failure::{Exit, Failure, Outcome};
+use crate::failure::Outcome;
 use crate::monitor::NodeReport;
-use crate::restart::{self, Restart};
 
 const AT_ONCE: usize = 128;
 pub(super) const FOR_ANSWER: Duration = Duration::from_secs(3);
-/// A node tries its program out first.
-const FOR_RESTART: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Question {
@@ -52,6 +49,8 @@ pub(crate) struct Search {
     pub found: Vec<Found>,
     /// The nodes for whose tenants nobody has answered.
     pub unasked: Vec<String>,
+    /// The nodes at which a copy waits for the word of its last home.
+    pub arriving: Vec<String>,
 }
 
 #[derive(grano::Data, Serialize, Deserialize)]
@@ -71,6 +70,7 @@ struct Findings {
     tenants: Vec<TenantRow>,
     /// The homes of the ledgers that it has searched.
     ledgers: Vec<PublicKey>,
+    is_arriving: bool,
 }
 
 fn to_json(value: &impl Serialize) -> Vec<u8> {
@@ -104,24 +104,22 @@ impl Host {
             Question::Furnish { tenant, objects } => {
                 to_json(&self.furnish(&tenant, &objects).await.map_err(Error::failed)?)
             }
-            Question::Restart { run } if run != self.monitor.run => to_json(&()),
-            Question::Restart { .. } => {
-                restart::try_program(&self.config).await.map_err(Error::failed)?;
-                tracing::info!("restarting, as the fleet's operator asks");
-                // It fails only if the node is already stopping.
-                let _ = self.restart.try_send(Restart::Program);
-                to_json(&())
-            }
+            Question::Restart { run } => to_json(&self.restart_if_spared(&run).await.map_err(Error::failed)?),
         })
     }
 
     fn findings(&self, name: &str) -> Findings {
-        let served =
-            || self.node.ledger_status().into_iter().filter(|it| it.is_serving).map(|it| (it.home, it.term));
+        let served = || self.node.ledger_status().into_iter().filter(|it| it.is_serving);
+        // In this order, since an arrival ends by serving the tenant.
         let (before, mut peers) = (Vec::from_iter(served()), self.node.hosted_peers());
+        let is_arriving = before.iter().any(|it| it.arriving.iter().any(|it| it == name));
+        let is_steady =
+            |now: &LedgerStatus| before.iter().any(|it| (it.home, it.term) == (now.home, now.term));
+        let ledgers = Vec::from_iter(served().filter(is_steady).map(|it| it.home));
+        // A node that has lost its lease may still host a tenant.
+        peers.retain(|peer| peer.home().is_some_and(|home| ledgers.contains(&home)));
         peers.retain(|peer| peer.name() == Some(name) || has_key(peer, name));
-        let ledgers = served().filter(|it| before.contains(it)).map(|(home, _)| home).collect();
-        Findings { tenants: peers.iter().map(TenantRow::of).collect(), ledgers }
+        Findings { tenants: peers.iter().map(TenantRow::of).collect(), ledgers, is_arriving }
     }
 
     pub(super) async fn ask<T: DeserializeOwned>(
@@ -183,8 +181,10 @@ impl Host {
     async fn search(&self, name: &str) -> Outcome<Search> {
         let nodes = Vec::from_iter(self.fleet()?.everyone().cloned());
         let (mut unasked, mut found) = (Vec::from_iter(nodes.iter().map(|node| node.key)), Vec::new());
+        let mut arriving = Vec::new();
         for (node, answer) in self.ask_each(nodes, Question::Find { name: name.into() }, FOR_ANSWER).await {
-            let Ok(Findings { tenants, ledgers }) = answer else { continue };
+            let Ok(Findings { tenants, ledgers, is_arriving }) = answer else { continue };
+            arriving.extend(is_arriving.then(|| node.key.to_string()));
             unasked.retain(|home| !ledgers.contains(home));
             for TenantRow { name, key, home } in tenants {
                 found.push(Found {
@@ -196,15 +196,6 @@ impl Host {
                 });
             }
         }
-        Ok(Search { found, unasked: unasked.iter().map(ToString::to_string).collect() })
-    }
-
-    pub(super) async fn restart_node(&self, node: &str, run: String) -> Outcome {
-        self.ask(self.fleet_node(node)?, &Question::Restart { run }, FOR_RESTART).await.map_err(|error| {
-            match error.is_broken() {
-                true => Failure::new(Exit::OutcomeUnknown, error.message()),
-                false => Failure::new(Exit::Failed, error.message()),
-            }
-        })
+        Ok(Search { found, arriving, unasked: unasked.iter().map(ToString::to_string).collect() })
     }
 }

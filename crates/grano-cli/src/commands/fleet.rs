@@ -9,7 +9,7 @@ use super::{AdminAccess, rebalance, rolling, survey};
 use crate::admin::{Admin, FleetIds, Retired, Untold};
 use crate::args::FleetCommand;
 use crate::config::layout::{self, Site};
-use crate::config::{Address, FILE_NAME, NodeConfig, fleet, format_contact, parse_contact};
+use crate::config::{Address, FILE_NAME, Hint, NodeConfig, fleet, format_contact, parse_contact};
 use crate::failure::{Exit, Failure, Outcome};
 use crate::output::{Output, cell, note, progress, short, table};
 use crate::secrets;
@@ -30,7 +30,9 @@ pub(super) async fn run(
             };
             table(["ID", "SEED"], [rows(seeds, "yes"), rows(nodes, "no")].concat())
         }),
-        FleetCommand::Add { folder, address, keepers } => add(admin, folder, address, keepers, output).await,
+        FleetCommand::Add { folder, address, url, keepers } => {
+            add(admin, folder, address, url, keepers, output).await
+        }
         FleetCommand::Retire { node, to } => {
             let Retired { key, by_itself, untold } =
                 progress("Moving its keeping and its tenants", admin.retire_node(node, to)).await??;
@@ -55,6 +57,7 @@ async fn add(
     admin: &Ref<Admin>,
     folder: PathBuf,
     address: Address,
+    url: Option<String>,
     mut keepers: Vec<String>,
     output: Output,
 ) -> Outcome {
@@ -64,7 +67,7 @@ async fn add(
     }
     let (key_file, hints) = (folder.join("node.key"), vec![address.to_string()]);
     let is_new = !folder.join(FILE_NAME).exists();
-    if !is_new && NodeConfig::load(&folder).map(|it| it.hints() != hints || it.fleet.is_none())? {
+    if !is_new && NodeConfig::load(&folder).map(|it| !it.hints().contains(&hints[0]) || it.fleet.is_none())? {
         let message = format!(
             "{} holds a node at another address, or with no fleet. Fix: choose another folder",
             folder.display()
@@ -74,6 +77,10 @@ async fn add(
     if !is_new {
         keepers = NodeConfig::load(&folder)?.keepers.iter().map(format_contact).collect();
     }
+    let url = match url {
+        None if is_new => shared_url(&admin.fleet().await??.seeds)?,
+        url => url,
+    };
     secrets::create_private_dir(&folder)?;
     let key = if is_new && !key_file.exists() {
         secrets::create_key(&key_file)
@@ -91,13 +98,33 @@ async fn add(
         let FleetIds { seeds, nodes } = admin.fleet().await??;
         fleet::write(&folder, &Fleet { seeds: contacts(&seeds)?, nodes: contacts(&nodes)? })?;
         let site = Site { folder: folder.clone(), address, metrics: None };
-        layout::write_config(&site, &contacts(&keepers)?, &[], fleet::CONFIG_LINES)?;
+        layout::write_config(&site, url.as_deref(), &contacts(&keepers)?, &[], fleet::CONFIG_LINES)?;
     }
     let silent = check_all_told(&untold, "Repeat this command once they can")?;
     let folder = folder.display().to_string();
     output.show(&json!({ "folder": folder, "id": id, "silent": silent }), |_| {
         format!("Added {id}. Copy {folder} to its machine, with its permissions, and run `grano node` in it.")
     })
+}
+
+/// Where most seeds have a URL, pages would lose each tenant that moves to a node without one.
+fn shared_url(seeds: &[String]) -> Outcome<Option<String>> {
+    let is_url = |hint: &String| matches!(hint.parse(), Ok(Hint::WebSocket(_)));
+    let urls =
+        Vec::from_iter(seeds.iter().filter_map(|id| parse_contact(id).ok()?.hints.into_iter().find(is_url)));
+    match &urls[..] {
+        _ if 2 * urls.len() <= seeds.len() => Ok(None),
+        [first, rest @ ..] if !rest.is_empty() && rest.iter().all(|url| url == first) => {
+            Ok(Some(first.clone()))
+        }
+        _ => Err(Failure::new(
+            Exit::Usage,
+            format_args!(
+                "pages reach each node at its own URL, such as {}. Fix: give the new node's with --url",
+                cell(&urls[0])
+            ),
+        )),
+    }
 }
 
 /// Returns the keys of the nodes that will catch up.

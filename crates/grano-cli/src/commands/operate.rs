@@ -148,7 +148,19 @@ pub(super) async fn restore(
     output: Output,
 ) -> Outcome {
     let (backup, data_dir) = (file.to_owned(), config.data_dir.clone());
-    let restoring = tokio::task::spawn_blocking(move || grano::restore_backup(&backup, &data_dir, purpose));
+    // The key may be put back later.
+    let own = secrets::read_key(&config.key_file).ok().map(|key| key.public());
+    let restoring =
+        tokio::task::spawn_blocking(move || match grano::internals::owner_of(&backup)?.zip(own) {
+            Some((owner, own)) if owner != own => Err(Failure::new(
+                Exit::BadInput,
+                format_args!(
+                    "{} is a backup of node {owner}, and this is node {own}; nothing was restored",
+                    backup.display()
+                ),
+            )),
+            _ => Ok(grano::restore_backup(&backup, &data_dir, purpose)?),
+        });
     progress("Restoring", restoring).await.map_err(|error| Failure::new(Exit::Failed, error))??;
     let data_dir = config.data_dir.display().to_string();
     output.show(&json!({ "data_dir": data_dir }), |_| {

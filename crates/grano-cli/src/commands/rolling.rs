@@ -9,7 +9,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 use super::{AdminAccess, survey};
-use crate::admin::Admin;
+use crate::admin::{Admin, Hindrance};
 use crate::args::Rolling;
 use crate::failure::{Exit, Failure, Outcome};
 use crate::monitor::{NodeReport, Summary};
@@ -67,7 +67,10 @@ pub(super) async fn restart(
         }
     }
     let (own, count) = (access.node()?, due.len());
-    let (mut last, mut due): (VecDeque<_>, VecDeque<_>) = due.into_iter().partition(|node| node.key == own);
+    let (mut last, mut due): (VecDeque<_>, VecDeque<_>) =
+        due.into_iter().partition(|node| node.key == own && !node.was.is_unfit);
+    // Their partners can restart only once they are ready again.
+    due.make_contiguous().sort_by_key(|node| !node.was.is_unfit);
 
     let style =
         ProgressStyle::with_template("{bar:30} {pos}/{len} {msg} ({eta} left)").expect("a valid template");
@@ -75,8 +78,16 @@ pub(super) async fn restart(
     let roller = Roller { access, admin: admin.clone().into(), patience: options.patience };
     while due.len() + last.len() > 0 {
         // The first tries the program out. The operator's own goes last, since the others are watched through it.
-        let most = if tally.restarted.is_empty() { 1 } else { options.at_once.get() };
-        let wave = if due.is_empty() { Vec::from_iter(last.pop_front()) } else { next_wave(&mut due, most) };
+        let most = if tally.restarted.is_empty() || due.front().is_some_and(|it| it.was.is_unfit) {
+            1
+        } else {
+            options.at_once.get()
+        };
+        let wave = if due.is_empty() {
+            Vec::from_iter(last.pop_front())
+        } else {
+            roller.next_wave(&mut due, most).await?
+        };
         bar.set_message(cell(&wave[0].address));
         let mut failures = Vec::new();
         for (node, outcome) in wave.iter().zip(join_all(wave.iter().map(|node| roller.roll(node))).await) {
@@ -138,13 +149,8 @@ fn next_wave(due: &mut VecDeque<Due>, most: usize) -> Vec<Due> {
 impl Roller<'_> {
     /// Returns why not, if it leaves the node alone. An error stops the rest.
     async fn roll(&self, node: &Due) -> Outcome<Option<String>> {
-        if let Some(why) = self.hindrance(node).await? {
+        if let Some(why) = self.begin(node).await? {
             return Ok(Some(why));
-        }
-        let asking = self.admin.lock().await.restart_node(&node.key, &node.was.run);
-        // Without an answer it may have restarted all the same.
-        if let Ok(Err(refusal @ Failure { exit: Exit::Failed, .. })) = asking.await {
-            return Err(refusal);
         }
         let mut why = "it has not answered".to_owned();
         let returning = async {
@@ -166,40 +172,45 @@ impl Roller<'_> {
         tokio::time::timeout(self.patience, returning).await.map_err(|_| late(why))
     }
 
-    /// Why the node cannot be spared.
-    async fn hindrance(&self, node: &Due) -> Outcome<Option<String>> {
-        let (keys, end) = (
-            [&node.was.partners[..], std::slice::from_ref(&node.key)].concat(),
-            Instant::now() + FOR_PARTNERS,
-        );
+    /// Returns why the node cannot be spared, if it has not begun to restart.
+    async fn begin(&self, node: &Due) -> Outcome<Option<String>> {
+        let end = Instant::now() + FOR_PARTNERS;
         loop {
-            let nodes = self.look_at(&keys).await?;
-            if let Some(stranger) = keys.iter().find(|key| nodes.iter().all(|it| it.key != **key)) {
-                return Ok(Some(format!(
-                    "{} is not in the fleet, so nobody can say if it is ready",
-                    short(stranger)
-                )));
+            match self.look_at(std::slice::from_ref(&node.key)).await?.pop() {
+                Some(NodeReport { summary: Some(_), .. }) => {}
+                Some(NodeReport { silence, .. }) => {
+                    return Ok(Some(format!("it is not ready: {}", silence.unwrap_or_default())));
+                }
+                None => return Ok(Some("it has left the fleet".into())),
             }
-            let not_ready = nodes.iter().find_map(|other| {
-                let why = other.trouble()?;
-                Some(match other.key == node.key {
-                    true => format!("it is not ready: {why}"),
-                    false => {
-                        format!("it shares a ledger with {}, which is not ready: {why}", short(&other.key))
-                    }
-                })
-            });
-            // One that has forgotten a ledger, or is cut off from it, may take itself for ready.
-            let behind = nodes.iter().find_map(|leader| {
-                let absent = leader.summary.as_ref()?.absent.iter().find(|key| keys.contains(key))?;
-                Some(format!("{} lacks the writes of {}", short(absent), short(&leader.key)))
-            });
-            let why = not_ready.or(behind);
-            if why.is_none() || Instant::now() >= end || nodes.iter().any(|it| it.summary.is_none()) {
-                return Ok(why);
+            let asking = self.admin.lock().await.restart_node(&node.key, &node.was.run);
+            match asking.await {
+                Ok(Ok(Some(Hindrance { may_pass: true, .. }))) if Instant::now() < end => {}
+                Ok(Ok(Some(Hindrance { why, .. }))) => return Ok(Some(why)),
+                Ok(Err(refusal @ Failure { exit: Exit::Failed, .. })) => return Err(refusal),
+                // Without an answer it may have restarted all the same.
+                _ => return Ok(None),
             }
-            tokio::time::sleep(LOOK_AGAIN).await;
+            // Unevenly, so that two commands do not keep hindering each other.
+            let [extra] = crate::secrets::random();
+            tokio::time::sleep(LOOK_AGAIN + Duration::from_millis(extra.into())).await;
         }
+    }
+
+    /// Takes the first nodes that share no ledger now, which may have changed since the beginning.
+    async fn next_wave(&self, due: &mut VecDeque<Due>, most: usize) -> Outcome<Vec<Due>> {
+        let mut picked = VecDeque::from(next_wave(due, most));
+        let mut reports = self.look_at(&Vec::from_iter(picked.iter().map(|it| it.key.clone()))).await?;
+        for node in &mut picked {
+            if let Some(now) =
+                reports.iter_mut().find(|it| it.key == node.key).and_then(|it| it.summary.take())
+            {
+                node.was.partners = now.partners;
+            }
+        }
+        let wave = next_wave(&mut picked, most);
+        picked.into_iter().rev().for_each(|node| due.push_front(node));
+        Ok(wave)
     }
 
     async fn look_at(&self, keys: &[String]) -> Outcome<Vec<NodeReport>> {

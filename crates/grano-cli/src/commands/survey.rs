@@ -34,6 +34,10 @@ pub(super) async fn find(admin: &Ref<Admin>, name: String, output: Output) -> Ou
     let search = progress("Asking the fleet", admin.find_tenant(&name)).await??;
     let unasked = Vec::from_iter(search.unasked.iter().map(|key| short(key))).join(", ");
     let gap = format!("nobody has answered for the tenants of these nodes: {unasked}");
+    if let ([], [node, ..]) = (&search.found[..], &search.arriving[..]) {
+        let why = format!("nobody serves `{name}` just now, and it is arriving at node {}", short(node));
+        return Err(Failure::new(Exit::NotDelivered, why));
+    }
     match (search.found.is_empty(), unasked.is_empty()) {
         (true, true) => {
             return Err(Failure::new(Exit::BadInput, format!("no node serves a tenant `{name}`")));

@@ -86,7 +86,15 @@ pub(super) async fn tenant(command: TenantCommand, admin: &Ref<Admin>, output: O
 }
 
 async fn import(admin: &Ref<Admin>, list: &Path, out: Option<&Path>, fleet: bool, output: Output) -> Outcome {
-    let list = std::fs::read_to_string(list).map_err(Failure::io("read", list))?;
+    let list =
+        String::from_utf8(std::fs::read(list).map_err(Failure::io("read", list))?).map_err(|error| {
+            let line =
+                error.as_bytes()[..error.utf8_error().valid_up_to()].split(|byte| *byte == b'\n').count();
+            Failure::new(
+                Exit::BadInput,
+                format!("nothing was added, because of line {line}: save the list as UTF-8"),
+            )
+        })?;
     let file = out.map(PrivateFile::stage_new).transpose()?;
     let (tickets, place) = match fleet {
         true => (

@@ -44,19 +44,20 @@ pub(crate) fn write(sites: &[Site], keepers: bool, extra_lines: &str) -> Outcome
             fleet::write(&site.folder, &all)?;
             lines += fleet::CONFIG_LINES;
         }
-        write_config(site, &keepers, &wards, &lines)?;
+        write_config(site, None, &keepers, &wards, &lines)?;
     }
     Ok(contacts)
 }
 
 pub(crate) fn write_config(
     site: &Site,
+    url: Option<&str>,
     keepers: &[Contact],
     wards: &[Contact],
     extra_lines: &str,
 ) -> Outcome {
     PrivateFile::stage(&site.folder.join(FILE_NAME))?
-        .create((render(site, keepers, wards) + extra_lines).as_bytes())
+        .create((render(site, url, keepers, wards) + extra_lines).as_bytes())
 }
 
 /// A node's keepers, and the nodes that it keeps for.
@@ -66,12 +67,12 @@ fn ring(contacts: &[Contact], index: usize) -> (Vec<Contact>, Vec<Contact>) {
     (vec![after(1), after(2)], vec![after(count - 1), after(count - 2)])
 }
 
-fn render(site: &Site, keepers: &[Contact], wards: &[Contact]) -> String {
+fn render(site: &Site, url: Option<&str>, keepers: &[Contact], wards: &[Contact]) -> String {
     let mut text = format!(
         "# A grano node. Start it with `grano node`. Paths are relative to this file.\n\
          listen = \"{}\"\n\n\
          # Where others dial this node. Tickets carry it, so choose a name that lasts.\n\
-         advertise = [\"{}\"]\n\n\
+         advertise = {}\n\n\
          data_dir = \"data\"\n\
          key_file = \"node.key\"\n\
          admin_file = \"admin.cap\"\n\n\
@@ -79,7 +80,7 @@ fn render(site: &Site, keepers: &[Contact], wards: &[Contact]) -> String {
          metrics = \"{}\"\n\n\
          # The two nodes that hold replicas of this node's ledger. With none, tickets die with the disk.\n",
         site.address.to_bind(),
-        site.address,
+        toml::Value::from(Vec::from_iter([&*site.address.to_string()].into_iter().chain(url))),
         site.metrics.clone().unwrap_or_else(|| super::default_metrics(&site.address)),
     );
     text += &list("keepers", keepers);

@@ -16,6 +16,10 @@ pub(crate) struct Summary {
     pub uptime_s: f64,
     /// Why the node is not ready, if it is not.
     pub trouble: Option<String>,
+    /// Whether its ledgers are sound, and its program cannot load what they hold.
+    pub is_unfit: bool,
+    /// Whether it is about to restart, unless one of its partners hinders that.
+    pub is_restarting: bool,
     /// Nodes that list the same fleet have the same one.
     pub fleet: String,
     /// The other members of its ledgers.
@@ -51,7 +55,7 @@ impl NodeReport {
 
 impl Monitor {
     pub(crate) fn summary(&self, with_methods: bool) -> Summary {
-        let (node, stats, tenants) = (&self.node, self.node.stats(), self.node.hosted_peers());
+        let (node, stats, tenants) = (&self.node, self.node.stats(), self.served_tenants());
         let ledgers = Vec::from_iter(node.ledger_status().into_iter().filter(|ledger| ledger.is_member));
         let members = ledgers.iter().flat_map(|ledger| &ledger.members).map(|member| member.key);
         let partners = std::collections::BTreeSet::from_iter(members.filter(|key| *key != node.key()));
@@ -62,6 +66,8 @@ impl Monitor {
             run: self.run.clone(),
             uptime_s: self.started.elapsed().as_secs_f64(),
             trouble: self.trouble(),
+            is_unfit: self.is_unfit(),
+            is_restarting: self.restarting.load(std::sync::atomic::Ordering::SeqCst),
             fleet: format!("{:032x}", node.fleet().fingerprint()),
             partners: partners.iter().map(ToString::to_string).collect(),
             absent: absent.iter().map(ToString::to_string).collect(),

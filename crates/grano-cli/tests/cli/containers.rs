@@ -1,6 +1,7 @@
 //! What container platforms do to a node's variables, files and names.
 
-use std::os::unix::net::UnixDatagram;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -111,4 +112,19 @@ fn systemd_hears_that_a_node_is_ready_only_once_it_is_and_again_after_a_restart(
     (0..3).for_each(|node| site.await_ready(node));
     site.run(&format!("-c node1 fleet restart {}", site.address(0))).text();
     while !next().starts_with("READY=1") {}
+}
+
+#[test]
+fn readiness_reaches_an_abstract_socket_that_comes_late() {
+    let mut site = Site::running(1);
+    site.stop(0, Signal::TERM);
+    let name = format!("grano-test-{}", site.address(0));
+    site.start_after(&format!("export NOTIFY_SOCKET=@{name}"), 0);
+    site.await_ready(0);
+    let manager = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap();
+    manager.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    let mut heard = [0; 512];
+    while !heard.starts_with(b"READY=1\n") {
+        manager.recv(&mut heard).unwrap();
+    }
 }

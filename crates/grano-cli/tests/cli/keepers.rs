@@ -28,6 +28,23 @@ fn a_keeper_answers_three_seconds_after_a_kill() {
 }
 
 #[test]
+fn a_call_that_a_keeper_has_answered_does_not_wait_for_its_home() {
+    let mut site = Site::running(3);
+    site.furnish("node0", "carol", "document", "plan");
+    site.stop(0, Signal::KILL);
+    let lingering = || {
+        let mut call = site.command("call plan.ticket append later").spawn().unwrap();
+        let (_, answered) = (first_line(&mut call), Instant::now());
+        assert!(call.wait().unwrap().success());
+        answered.elapsed()
+    };
+    lingering();
+    // A busy machine may hold any one up.
+    let least = [(); 3].map(|()| lingering()).into_iter().min().unwrap();
+    assert!(least < Duration::from_secs(1), "it took {least:?}");
+}
+
+#[test]
 fn a_keeper_that_refuses_the_ledger_is_counted_as_unreachable() {
     let mut site = Site::running(3);
     site.stop(1, Signal::TERM);

@@ -10,13 +10,13 @@ use crate::fleet::Writer;
 use crate::site::{GRANO, Site, eventually};
 
 /// By each node's number: what is new at its every start, or null.
-fn runs(site: &Site) -> Vec<Value> {
+pub fn runs(site: &Site) -> Vec<Value> {
     let nodes = site.run("fleet status --json").json();
     nodes.as_array().unwrap().iter().map(|node| node["summary"]["run"].clone()).collect()
 }
 
 /// Starts a node again as `programN`, which the test may then replace.
-fn start_by_link(site: &mut Site, node: usize) {
+pub fn start_by_link(site: &mut Site, node: usize) {
     site.stop(node, Signal::TERM);
     let link = site.path(&format!("program{node}"));
     std::os::unix::fs::symlink(GRANO, &link).unwrap();
@@ -27,7 +27,7 @@ fn start_by_link(site: &mut Site, node: usize) {
 }
 
 /// The new program runs that line of shell, and then the real one.
-fn install(site: &Site, node: usize, line: &str) {
+pub fn install(site: &Site, node: usize, line: &str) {
     std::fs::write(site.path("script"), format!("#!/bin/sh\n{line}\nexec {GRANO} \"$@\"\n")).unwrap();
     site.sh(&format!("cp script new && chmod +x new && mv new program{node}"));
 }

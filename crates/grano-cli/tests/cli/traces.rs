@@ -17,9 +17,14 @@ const CLIENTS_SPAN: &str = "b7ad6b7169203331";
 
 /// Gives each span, with the key of its node added as `node`.
 fn collector(address: &str) -> Receiver<Value> {
+    busy_collector(address, 0)
+}
+
+/// The same, after it has refused so many requests.
+fn busy_collector(address: &str, refusals: usize) -> Receiver<Value> {
     let (listener, (sender, spans)) = (TcpListener::bind(address).unwrap(), mpsc::channel());
     std::thread::spawn(move || {
-        for stream in listener.incoming() {
+        for (number, stream) in listener.incoming().enumerate() {
             let mut stream = BufReader::new(stream.unwrap());
             let head =
                 Vec::from_iter((&mut stream).lines().map(Result::unwrap).take_while(|it| !it.is_empty()));
@@ -27,6 +32,13 @@ fn collector(address: &str) -> Receiver<Value> {
             let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
             let request: Value =
                 serde_json::from_reader((&mut stream).take(length.parse().unwrap())).unwrap();
+            if number < refusals {
+                stream
+                    .get_mut()
+                    .write_all(b"HTTP/1.1 503 Busy\r\nretry-after: 1\r\ncontent-length: 0\r\n\r\n")
+                    .unwrap();
+                continue;
+            }
             stream.get_mut().write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}").unwrap();
             let of_node = &request["resourceSpans"][0];
             for mut span in of_node["scopeSpans"][0]["spans"].as_array().unwrap().clone() {
@@ -102,4 +114,23 @@ fn a_node_begins_traces_and_outlasts_a_collector_that_is_down() {
         site.run("call plan.ticket read").text();
         spans.try_iter().any(|span| span["name"] == "Document.read" && span["parentSpanId"] == "")
     });
+}
+
+#[test]
+fn spans_outlast_a_busy_collector_and_a_stop() {
+    let mut site = traced_site(1, 1000);
+    site.furnish("node0", "carol", "document", "plan");
+    site.stop(0, Signal::TERM);
+    let spans = busy_collector(&site.address(9), 1);
+    site.start(0);
+    site.await_ready(0);
+    let has_come = |method: &str| {
+        let mut all = std::iter::from_fn(|| spans.recv_timeout(Duration::from_secs(20)).ok());
+        all.any(|span| span["name"].as_str().unwrap().contains(method))
+    };
+    site.run("call plan.ticket append first").text();
+    assert!(has_come("append"));
+    site.run("call plan.ticket read").text();
+    site.stop(0, Signal::TERM);
+    assert!(has_come("read"));
 }

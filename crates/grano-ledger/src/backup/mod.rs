@@ -259,6 +259,22 @@ pub fn restore(backup: &Path, folder: &Path, purpose: Purpose) -> Result<()> {
         .map_err(failed)
 }
 
+/// The node that a backup is of. This blocks.
+pub fn owner_of(backup: &Path) -> Result<Option<MemberId>> {
+    let mut owner = None;
+    let reading = read_pieces(backup, |piece| {
+        if let Piece::Rows(rows) = piece
+            && let Some((_, value)) = rows.iter().find(|(key, _)| key.as_slice() == keys::OWNER)
+        {
+            owner = Some(codec::decode(value)?);
+        }
+        Ok(())
+    });
+    reading
+        .map(|_| owner)
+        .map_err(|error| Error::Folder(format!("cannot restore {}: {error}", backup.display())))
+}
+
 pub(crate) fn doubt_every_group(store: &dyn Read) -> io::Result<Vec<Put>> {
     Ok(every_group(store)?.into_iter().map(|home| Doubt::record(home, Some(Doubt::Copied))).collect())
 }

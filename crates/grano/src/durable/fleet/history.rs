@@ -8,13 +8,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use data_encoding::HEXLOWER;
-use grano_vat::{Contact, PublicKey};
-use parking_lot::RwLock;
+use grano_vat::{Contact, Error, PublicKey};
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use super::Fleet;
 use crate::durable::{records, write_line};
 
+/// It is true only beside the list that its changes were made to, which no backup holds.
 const FILE: &str = "fleet-changes";
 
 /// Histories are compared in parts, so that two which differ trade only those parts.
@@ -87,6 +88,16 @@ pub(in crate::durable) struct History {
     file: Option<PathBuf>,
     /// Held from judging that a change is news until it is noted.
     pub(super) applying: tokio::sync::Mutex<()>,
+    /// The last changes that the program could not save, and why.
+    pub(super) unsaved: Mutex<Option<(Changes, Error)>>,
+}
+
+/// For a data folder that has just been restored.
+pub(in crate::durable) fn forget_history(data_dir: &Path) -> io::Result<()> {
+    match std::fs::remove_file(data_dir.join(FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| std::fs::File::open(data_dir)?.sync_all()),
+    }
 }
 
 impl History {
@@ -98,11 +109,20 @@ impl History {
         };
         let changes: Changes = file.as_ref().and_then(read).unwrap_or_default();
         let digests = digests(&changes);
-        Self { known: (changes, digests).into(), file, applying: Default::default() }
+        Self {
+            known: (changes, digests).into(),
+            file,
+            applying: Default::default(),
+            unsaved: Mutex::default(),
+        }
     }
 
     pub(super) fn latest(&self, node: &PublicKey) -> Option<Change> {
         self.known.read().0.get(node).cloned()
+    }
+
+    pub(super) fn nodes(&self) -> Vec<PublicKey> {
+        self.known.read().0.keys().copied().collect()
     }
 
     /// The change that follows all that it knows of that node.

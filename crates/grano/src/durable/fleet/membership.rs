@@ -192,6 +192,12 @@ impl Durable {
         if node.key.is_weak() {
             return Err(invalid(format!("anyone can sign for the key {}, so it names no node", node.key)));
         }
+        if self.services.has_left(node.key) {
+            return Err(invalid(format!(
+                "node {} has retired for good, so add one with a new key",
+                node.key
+            )));
+        }
         let (fleet, groups) = (self.fleet(), self.groups.clone());
         let others = Vec::from_iter(fleet.everyone().filter(|it| it.key != node.key).cloned());
         let is_seed = fleet.is_seed(node.key) || !fleet.has(node.key) && fleet.seeds.len() < ENOUGH_SEEDS;

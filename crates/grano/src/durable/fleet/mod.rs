@@ -28,12 +28,14 @@ mod retirement;
 mod room;
 pub(super) mod seeds;
 pub(super) mod stand_ins;
+mod trial;
 
 use std::collections::BTreeSet;
 
 use grano_vat::{Contact, PublicKey};
 
 pub(super) use self::directory::Directory;
+pub(super) use self::history::forget_history;
 pub use self::membership::FleetChange;
 pub use self::placement::Placement;
 pub(crate) use self::questions::Channel;

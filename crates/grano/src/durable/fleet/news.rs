@@ -14,8 +14,8 @@ use super::history::{Change, Changes, Digest, Digests, Parts};
 use super::membership::forget;
 use super::relief::replace_if_keeper;
 use super::requests::{Request, says_retired};
-use crate::durable::Services;
 use crate::durable::leadership::group::Groups;
+use crate::durable::{Durable, Services};
 
 const COMPARE_EVERY: Duration = Duration::from_secs(3);
 /// A node that is slower is asked again in its turn.
@@ -92,13 +92,23 @@ pub(super) fn trade(groups: &Arc<Groups>, parts: Parts, told: Changes) -> Change
     own
 }
 
-/// From the node that has made the change.
+/// From the node that has made the change. It succeeds only if this node's list then agrees.
 pub(super) async fn hear(groups: &Arc<Groups>, node: PublicKey, change: Change) -> Result<()> {
-    let is_joining = change.is_joining();
-    take(groups, [(node, change)].into()).await?;
-    match groups.own.services.directory.history.latest(&node) {
-        Some(latest) if latest.is_joining() == is_joining => Ok(()),
-        _ => Err(Error::failed(format!("it has heard of a later change to node {node}"))),
+    let services = &groups.own.services;
+    let (history, is_joining) = (&services.directory.history, change.is_joining());
+    let agrees = || services.directory.fleet.borrow().has(node) == is_joining;
+    take(groups, [(node, change.clone())].into()).await?;
+    if agrees() {
+        return Ok(());
+    } else if is_joining && services.knows_retired(&node) {
+        return Err(Error::failed(format!("it has heard that node {node} has retired")));
+    }
+    // The maker has not heard of an earlier change, as of one that the operator has undone by hand.
+    take(groups, [(node, history.next(&node, change.event))].into()).await?;
+    if agrees() {
+        Ok(())
+    } else {
+        Err(Error::failed(format!("it has heard of a later change to node {node}")))
     }
 }
 
@@ -135,12 +145,33 @@ async fn make(services: &Services, changes: Changes) -> Result<()> {
     if changes.is_empty() {
         return Ok(());
     }
-    services
-        .change_fleet(|fleet| changes.iter().for_each(|(node, change)| change.apply(*node, fleet)))
-        .await?;
+    let apply = |fleet: &mut _| changes.iter().for_each(|(node, change)| change.apply(*node, fleet));
+    if let Err(error) = services.change_fleet(apply).await {
+        *services.directory.history.unsaved.lock() = Some((changes, error.clone()));
+        return Err(error);
+    }
     let directory = services.directory.clone();
     let unsaved = |error| Error::failed(format!("cannot note the change in its data folder: {error}"));
     services.blocking(move || directory.history.note(changes).map_err(unsaved)).await
+}
+
+impl Durable {
+    /// Why this node's list lacks a change that it has heard of.
+    pub fn fleet_trouble(&self) -> Option<Error> {
+        let directory = &self.services.directory;
+        let (changes, why) = directory.history.unsaved.lock().clone()?;
+        let is_lacking = |(node, change): (&PublicKey, &Change)| {
+            directory.history.is_news(node, change)
+                && directory.fleet.borrow().has(*node) != change.is_joining()
+        };
+        changes.iter().any(is_lacking).then_some(why)
+    }
+
+    pub fn retired_nodes(&self) -> Vec<PublicKey> {
+        let mut nodes = self.services.directory.history.nodes();
+        nodes.retain(|node| self.services.has_left(*node));
+        nodes
+    }
 }
 
 impl Services {

@@ -15,9 +15,9 @@ use super::membership::{Untold, invalid};
 use super::relief::{Leaver, Ward};
 use super::requests::{Request, is_unlisted, says_retired};
 use crate::durable::leadership::group::{Group, Groups, Tenant};
-use crate::durable::leadership::stays;
 use crate::durable::leadership::sweep::{empty_trash, tenants};
 use crate::durable::leadership::term::LeaderTerm;
+use crate::durable::leadership::{removal, stays};
 use crate::durable::{Durable, PATIENCE, moves};
 
 const MOVED_AT_ONCE: usize = 4;
@@ -40,6 +40,24 @@ impl Durable {
         };
         let retirement = Retirement { groups: self.groups.clone(), group: group.ok_or_else(elsewhere)? };
         self.spawn(retirement.run(heirs.to_vec())).await
+    }
+
+    /// Only its home could restore that tenant, and a lost home cannot retire while it waits.
+    pub async fn end_kept_withdrawal(&self, name: &str) -> Result<bool> {
+        let mut found = Vec::new();
+        for group in self.groups.values().filter(|group| !group.is_own()) {
+            let Some(term) = group.leased() else { continue };
+            let mut withdrawn = term.withdrawn_names()?;
+            withdrawn.retain(|(its_name, key)| its_name == name || key.to_string() == name);
+            found.extend(withdrawn.into_iter().map(|(name, _)| (group.clone(), term.clone(), name)));
+        }
+        if found.len() > 1 {
+            return Err(invalid(format!(
+                "several peers that wait to be restored are called {name:?}: give a key"
+            )));
+        }
+        let Some((group, term, name)) = found.pop() else { return Ok(false) };
+        Ok(removal::remove(group, term, name, removal::Removal::DroppingPosts).await?.is_some())
     }
 }
 
@@ -249,7 +267,8 @@ fn check_unneeded(untold: &Untold, must_answer: impl Fn(PublicKey) -> bool, cure
 fn removals(term: &LeaderTerm) -> Result<Vec<Removal>> {
     let removal = |tenant| match term.withdrawn(&tenant)? {
         Some(_) => Err(Error::failed(format!(
-            "peer {tenant} waits to be restored: restore it, or remove it for good"
+            "peer {tenant} waits to be restored. Restore it at its home. Or remove it for good here, by that key, \
+             and restore it on any node after the retirement"
         ))),
         None => Ok(Removal { tenant, moves: term.arrival(&tenant)?.moves }),
     };

@@ -172,8 +172,13 @@ impl Kinds {
 
     /// Refuses a program that cannot go on from what its own ledger holds. One that it keeps is checked at a takeover.
     pub fn check_stored(&self, ledger: &grano_ledger::Ledger) -> Result<()> {
+        self.check_versions(|name| ledger.peek(&records::versions_key(name)).map_err(ledger_error))
+    }
+
+    /// The same, given the record of each type's versions.
+    pub fn check_versions(&self, record: impl Fn(&str) -> Result<Option<Vec<u8>>>) -> Result<()> {
         for saved in self.saved() {
-            if let Some(versions) = ledger.peek(&records::versions_key(saved.name)).map_err(ledger_error)? {
+            if let Some(versions) = record(saved.name)? {
                 saved.preparation(&records::from_bytes(&versions)?)?;
             }
         }

@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use grano_ledger::Purpose;
-use grano_vat::Result;
+use grano_vat::{Error, Result};
 
-use crate::durable::{Durable, ledger_error, records};
+use crate::durable::{Durable, fleet, ledger_error, records};
 
 impl Durable {
     pub async fn backup(&self, file: impl AsRef<Path>) -> Result<()> {
@@ -65,5 +65,8 @@ impl BackupFile {
 /// A node that starts on it catches up from its keepers. If it has none, it cannot know what was
 /// revoked since the backup, so it closes every grant until they are [reopened](crate::Peer::reopen).
 pub fn restore_backup(file: impl AsRef<Path>, data_dir: impl AsRef<Path>, purpose: Purpose) -> Result<()> {
-    grano_ledger::restore(file.as_ref(), data_dir.as_ref(), purpose).map_err(ledger_error)
+    let data_dir = data_dir.as_ref();
+    grano_ledger::restore(file.as_ref(), data_dir, purpose).map_err(ledger_error)?;
+    fleet::forget_history(data_dir)
+        .map_err(|error| Error::failed(format!("cannot write in {data_dir:?}: {error}")))
 }
