@@ -31,3 +31,5 @@ A function that reads a `readline` from outside still loses lines in silence, an
 **Closed.** "Node tells nobody" was too quick: a `readline` emits each line, and `emit` returns whether anybody heard it. No channel tells of the interface, so `discards.ts` wraps `emit` in its class. One that has dropped a line then fails any stream that begins to listen, as a child's output does.
 Asking `input.readableDidRead` instead would refuse a program that has read a header first. The cost is a patch to a class of Node's, which changes nothing for readers that feed no stream.
 A generator inside `Readable.from` is started by Node at once, so what it misses it would miss without grano. The test is "nor does a `readline` that has dropped lines pass for a whole one".
+
+**Reopened** by a model testing the suspects: a child from before the import, one from `execFile`, and one with a `data` listener still gave an empty file. The watch on children is gone. Any Node stream that has been read fails the stream that begins to listen to it, as `../streams-own-their-sources.md` says. The test is "so does one that anybody else has read" in `sources.test.ts`.

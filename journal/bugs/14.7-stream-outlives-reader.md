@@ -27,3 +27,5 @@ The expected failure is `grano-known-issues/scripts/client_generator_eats_item.p
 
 **Narrowed.** The table missed an option: refuse the generator *object*, and take its *function*. grano can then pass it a signal, which reaches the queue that grano cannot see. The cost is a loud break for every such program, whose cure is to drop two brackets.
 A generator that ignores its signal still takes an item, which is now logged as an error, for any source. The tests are "its signal ends its wait, so it takes no job for a reader who has left" and "an item that it takes all the same is logged".
+
+**Narrowed again.** The item that such a generator takes now counts as part of its try. So an upload that `retry` repeats fails, where it would have succeeded without that item (`../streams-own-their-sources.md`). The item itself still cannot be put back.

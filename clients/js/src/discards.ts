@@ -1,55 +1,57 @@
-// Node discards the output of a child that exits before anybody reads it, and the lines of a `readline` that nobody
-// listens to, and then shows a clean end. A generator around either starts only when its stream is first read, so it
-// must fail instead. Nothing changes for readers that feed no stream.
+// A generator hides its source, and a Node stream or a `readline` that has been read shows only the rest, and then a
+// clean end. So whichever of those a stream's source begins to listen to must be whole. Nothing changes for readers
+// that feed no stream.
 import { AsyncLocalStorage } from 'node:async_hooks';
-import type { ChildProcess } from 'node:child_process';
-import { subscribe } from 'node:diagnostics_channel';
 import type { EventEmitter } from 'node:events';
+import { Socket } from 'node:net';
 import { Interface } from 'node:readline';
-import type { Readable } from 'node:stream';
-import { pullWithin } from './sources.js';
+import { Readable } from 'node:stream';
+import { NOT_WHOLE, type Owner, pullWithin } from './sources.js';
 
-const DISCARDED =
-  "Node has discarded a child's output before it was read: give me.stream the output itself, at once";
 const DROPPED =
   'this `readline` has dropped lines before it was read: open it inside the generator, and read it at once';
 
-const isPulling = new AsyncLocalStorage<true>();
+const pulling = new AsyncLocalStorage<Owner>();
+/** The stream whose source has listened to each since it was whole. */
+const listeners = new WeakMap<EventEmitter, Owner>();
 
 export function watchForDiscards(): void {
-  pullWithin((pull) => isPulling.run(true, pull));
-  subscribe('child_process', (message) => {
-    const child = (message as { process: ChildProcess }).process;
-    child.once('exit', () => {
-      for (const output of [child.stdout, child.stderr]) if (output) watchOutput(output);
-    });
-  });
+  pullWithin((owner, pull) => pulling.run(owner, pull));
+  watchListeners(Readable.prototype, ['data', 'readable'], hasGiven, NOT_WHOLE);
   watchLines();
 }
 
-function watchOutput(output: Readable): void {
-  if (output.listenerCount('data') + output.listenerCount('readable') > 0) return;
-  let isCut: boolean | undefined;
-  output.on('newListener', (event) => {
-    if (event !== 'data' && event !== 'readable') return;
-    isCut ??= output.readableDidRead;
-    if (isCut && isPulling.getStore()) throw new Error(DISCARDED);
-  });
+/** A socket that has been written to serves one request after another, and is no source itself. */
+function hasGiven(stream: Readable): boolean {
+  return stream.readableDidRead && !(stream instanceof Socket && stream.bytesWritten > 0);
 }
 
-/** No channel tells of a `readline`, so this wraps `emit` in the class that both kinds of it share. */
+/** No channel tells of a listener, so this wraps the class's `on`. */
+function watchListeners<T extends EventEmitter>(
+  shared: T,
+  events: (string | symbol)[],
+  hasGiven: (source: T) => boolean,
+  why: string,
+): void {
+  const { on } = shared;
+  shared.on = shared.addListener = function (this: T, event, listener) {
+    const owner = events.includes(event) ? pulling.getStore() : undefined;
+    if (owner && listeners.get(this) !== owner) {
+      if (hasGiven(this)) owner(new Error(why));
+      else listeners.set(this, owner);
+    }
+    return on.call(this, event, listener) as T;
+  };
+}
+
+/** It does not say whether it has given a line, so this wraps `emit` in the class that both kinds of it share. */
 function watchLines(): void {
   const shared: EventEmitter = Object.getPrototypeOf(Interface.prototype);
   const { emit } = shared;
-  const cut = new WeakSet<EventEmitter>();
+  const begun = new WeakSet<EventEmitter>();
   shared.emit = function (event, ...values) {
-    const isHeard = emit.call(this, event, ...values);
-    if (event === 'line' && !isHeard && !cut.has(this)) {
-      cut.add(this);
-      this.on('newListener', (event) => {
-        if (event === 'line' && isPulling.getStore()) throw new Error(DROPPED);
-      });
-    }
-    return isHeard;
+    if (event === 'line') begun.add(this);
+    return emit.call(this, event, ...values);
   };
+  watchListeners(shared, ['line'], (lines) => begun.has(lines), DROPPED);
 }

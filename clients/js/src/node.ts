@@ -12,7 +12,7 @@ export interface Options extends CommonOptions {
   readonly publicOnly?: boolean;
 }
 
-// A child may be started before the client is.
+// A `readline` may give lines before the client has started.
 watchForDiscards();
 
 let module: WebAssembly.Module | undefined;

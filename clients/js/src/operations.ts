@@ -10,6 +10,8 @@ import {
   ID,
   Methods,
   Pending,
+  type Target,
+  TRIES,
   targetOf,
   toBody,
 } from './references.js';
@@ -26,7 +28,16 @@ const doubted = new WeakSet<object>();
 
 function ask<T>(name: 'Settled' | 'Broken' | 'Ready' | 'Flush' | 'Identity', reference: Reference): Reply<T> {
   const target = targetOf(reference);
-  return Pending.start(target[ENGINE], name, () => [target[ID]()]) as never;
+  return from(
+    target,
+    Pending.start(target[ENGINE], name, () => [target[ID]()]),
+  );
+}
+
+/** What has come from a `retry`'s reference belongs to it too. */
+function from<T>(origin: Target, made: Target): T {
+  made[TRIES] = origin[TRIES];
+  return made as T;
 }
 
 /** Lets go of a reference now, as `using` does. Otherwise that waits for the garbage collector. */
@@ -97,13 +108,13 @@ export async function identity(reference: Reference): Promise<Identity & { reado
 /** A reference that allows only what this role does, as does whatever comes out of it. Its host checks. */
 export function narrow<T>(reference: Reference<T>, role: string): Ref<T> {
   const target = targetOf(reference);
-  return new Handle(target[ENGINE], target[ENGINE].make('Narrow', target[ID](), role)) as never;
+  return from(target, new Handle(target[ENGINE], target[ENGINE].make('Narrow', target[ID](), role)));
 }
 
 /** A reference that is revoked this long from now, with whatever has crossed it. Its host checks. */
 export function expiresIn<T>(reference: Reference<T>, lifetimeMs: number): Ref<T> {
   const target = targetOf(reference);
-  return new Handle(target[ENGINE], target[ENGINE].make('ExpiresIn', target[ID](), lifetimeMs)) as never;
+  return from(target, new Handle(target[ENGINE], target[ENGINE].make('ExpiresIn', target[ID](), lifetimeMs)));
 }
 
 /** Shares an object that this client hosts. Whatever crosses the share, either way, ends with it. */

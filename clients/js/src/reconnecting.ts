@@ -3,8 +3,9 @@ import type { Engine } from './engine.js';
 import { Failed, GranoError, OutcomeUnknown } from './errors.js';
 import { release } from './operations.js';
 import { Reading } from './reading.js';
-import { DISPOSE, Pending } from './references.js';
+import { DISPOSE, Pending, TRIES, targetOf } from './references.js';
 import { items, type Stream } from './streams.js';
+import { Tries } from './tries.js';
 import type { CallOptions, Ref, Reply } from './types.js';
 
 type Options = Pick<CallOptions, 'signal'>;
@@ -16,7 +17,8 @@ export interface Reconnecting<T> extends Disposable {
   /**
    * Runs `attempt` with such a reference, and again after each break, timeout or overload, for up to a day. So its
    * calls must be harmless to repeat, or have the same key each time. An error that `didNotRun` holds for every
-   * attempt, and any other that ends it is the `cause` of an `OutcomeUnknown`.
+   * attempt, and any other that ends it is the `cause` of an `OutcomeUnknown`. A stream of bytes fails unless it
+   * begins as it did in the earlier attempts.
    */
   retry<R>(attempt: (opened: Ref<T>) => PromiseLike<R>, options?: Options): Promise<R>;
   /**
@@ -67,11 +69,12 @@ export function keepOpen<T>(engine: Engine, ticket: string): Reconnecting<T> {
     get: () => current() as never,
 
     async retry(attempt, { signal } = {}) {
-      const [setbacks, end] = [new Setbacks(), Date.now() + GIVE_UP_MS];
-      for (let mayHaveRun = false; ;) {
+      const [setbacks, tries, end] = [new Setbacks(), new Tries(), Date.now() + GIVE_UP_MS];
+      for (let mayHaveRun = false; ; tries.next()) {
         let opened: Ref<T> | undefined;
         try {
           opened = await current(signal);
+          targetOf(opened)[TRIES] = tries;
           return await attempt(opened);
         } catch (error) {
           const didNotRun = error instanceof GranoError && error.didNotRun;

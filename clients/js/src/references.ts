@@ -5,6 +5,7 @@ import { Cancelled, Failed, Invalid, toError } from './errors.js';
 import { readValue } from './reader.js';
 import type { Body, Id, Outcome, Waits } from './seam.js';
 import { admit } from './steps.js';
+import type { Beginning, Tries } from './tries.js';
 import type { CallOptions } from './types.js';
 import { write } from './writer.js';
 
@@ -15,7 +16,17 @@ export const ASYNC_DISPOSE: typeof Symbol.asyncDispose =
 export const ENGINE = Symbol('engine');
 export const ID = Symbol('id');
 export const CANCEL = Symbol('cancel');
+export const TRIES = Symbol('tries');
+export const CALL_FAILED = Symbol('call failed');
 const INVOKE = Symbol('invoke');
+
+/** A stream that this client makes, as the calls that pass it see it. */
+export interface Passed {
+  readonly beginning: Beginning;
+  [CALL_FAILED](): void;
+}
+
+export const makers = new WeakMap<Target, Passed>();
 
 /** Each name that it does not have itself is a method. */
 abstract class Callable {
@@ -49,6 +60,7 @@ export class Methods extends Callable {
 
 export abstract class Target extends Callable {
   readonly #engine: Engine;
+  #tries: Tries | undefined;
 
   constructor(engine: Engine) {
     super();
@@ -57,6 +69,15 @@ export abstract class Target extends Callable {
 
   get [ENGINE](): Engine {
     return this.#engine;
+  }
+
+  /** Those of the `retry` whose reference it is, or has come from. */
+  get [TRIES](): Tries | undefined {
+    return this.#tries;
+  }
+
+  set [TRIES](tries: Tries | undefined) {
+    this.#tries = tries;
   }
 
   /** Its id in the core. It throws if there is none. */
@@ -103,6 +124,8 @@ export class Pending extends Target {
   /** Its success says that other nodes have stopped something, as an error may. */
   #isFenced = false;
   #cleanUp: (() => void) | undefined;
+  /** The streams among its arguments. */
+  #passed: Passed[] | undefined;
 
   /** An error in making `fields` becomes its result. */
   static start<Name extends keyof Waits>(
@@ -110,8 +133,10 @@ export class Pending extends Target {
     name: Name,
     fields: () => Waits[Name],
     signal?: AbortSignal,
+    passed?: Passed[],
   ): Pending {
     const pending = new Pending(engine);
+    pending.#passed = passed;
     pending.#isFenced = name === 'Revoke' || name === 'Close';
     try {
       if (signal?.aborted) throw new Cancelled('its signal had been aborted');
@@ -175,11 +200,14 @@ export class Pending extends Target {
 
   #finish({ Ok, Err }: Outcome): void {
     try {
-      this.#ending = Ok ? { value: fromBody(this[ENGINE], Ok) } : { error: toError(Err) };
+      this.#ending = Ok ? { value: fromBody(this[ENGINE], Ok, this[TRIES]) } : { error: toError(Err) };
     } catch (cause) {
       this.#ending = { error: new Failed(`the result cannot be read: ${cause}`, { cause }) };
     }
     if (this.#piped !== undefined) this[ENGINE].tell('Drop', this.#piped);
+    // It runs the program's code, which must wait for the end of the core's turn.
+    if (Err) for (const stream of this.#passed ?? []) queueMicrotask(() => stream[CALL_FAILED]());
+    this.#passed = undefined;
     if (this.#isReleased) this[DISPOSE]();
     this.#cleanUp?.();
     for (const settle of this.#waiters.splice(0)) settle(this.#ending);
@@ -196,15 +224,17 @@ function handlerIn<T>(name: string, values: [T?]): T | undefined {
 }
 
 export function call(target: Target, method: string, values: unknown[], options?: CallOptions): Pending {
-  const engine = target[ENGINE];
-  const fields = (): Waits['Call'] => [
-    target[ID](),
-    method,
-    toBody(engine, values),
-    options?.timeoutMs,
-    options?.startWithinMs && options.startWithinMs - mayBeAheadMs(),
-  ];
-  return Pending.start(engine, 'Call', fields, options?.signal);
+  const [engine, tries] = [target[ENGINE], target[TRIES]];
+  const passed: Passed[] = [];
+  const fields = (): Waits['Call'] => {
+    const [id, body] = [target[ID](), toBody(engine, values, passed)];
+    for (const { beginning } of passed) tries?.add(method, body[0], beginning);
+    const startWithinMs = options?.startWithinMs && options.startWithinMs - mayBeAheadMs();
+    return [id, method, body, options?.timeoutMs, startWithinMs];
+  };
+  const reply = Pending.start(engine, 'Call', fields, options?.signal, passed);
+  reply[TRIES] = tries;
+  return reply;
 }
 
 export function targetOf(reference: unknown): Target {
@@ -223,15 +253,20 @@ export function idIn(engine: Engine, reference: Target): Id {
   }
 }
 
-export function toBody(engine: Engine, value: unknown): Body {
+/** It adds this client's own streams to `passed`. */
+export function toBody(engine: Engine, value: unknown, passed?: Passed[]): Body {
   const ids: Id[] = [];
-  const indexOf = (item: object) => (item instanceof Target ? ids.push(idIn(engine, item)) - 1 : undefined);
+  const indexOf = (item: object) => {
+    if (!(item instanceof Target)) return undefined;
+    const maker = makers.get(item);
+    if (maker) passed?.push(maker);
+    return ids.push(idIn(engine, item)) - 1;
+  };
   return [write(value, indexOf).slice(), ids];
 }
 
-export function fromBody(engine: Engine, [bytes, ids]: Body): unknown {
-  return readValue(
-    bytes,
-    ids.map((id) => new Handle(engine, id)),
-  );
+export function fromBody(engine: Engine, [bytes, ids]: Body, tries?: Tries): unknown {
+  const references = ids.map((id) => new Handle(engine, id));
+  for (const reference of references) reference[TRIES] = tries;
+  return readValue(bytes, references);
 }

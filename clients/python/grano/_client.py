@@ -3,7 +3,7 @@ from collections.abc import AsyncIterable, Generator, Iterable, Sequence
 from typing import Any, TypeVar, cast, overload
 
 from ._hosting import Objects, Roles
-from ._maker import Maker
+from ._maker import make_stream
 from ._reconnecting import Reconnecting
 from ._references import AnyRef, Handle, Ref, Reply, start_wait
 from ._streams import Stream
@@ -50,12 +50,11 @@ class Client:
 
         `roles` lists the methods that each role allows, for `grano.narrow`. Every role allows those of "any".
         """
-        return self._objects.host(hosted, roles or {})
+        return Handle(self._engine, self._objects.add(hosted, roles or {}))
 
     def stream(self, items: Iterable[T] | AsyncIterable[T]) -> Stream[T]:
         """Makes a stream to pass or return. Each item takes a round trip, so send a file in large chunks."""
-        maker = Maker(items)
-        return cast(Stream[T], self._objects.host(maker, {"any": ["next"]}, on_free=maker._let_go))
+        return cast(Stream[T], make_stream(self._objects, items))
 
     async def close(self) -> None:
         """Delivers the one-way messages, and then breaks all references to and from this client.

@@ -100,13 +100,14 @@ class Objects:
         self._on_free: dict[int, Callable[[], None]] = {}
         self._late: dict[int, tuple[_Call, asyncio.Task[None]]] = {}
 
-    def host(self, hosted: object, roles: Roles, on_free: Callable[[], None] | None = None) -> Handle:
+    def add(self, hosted: object, roles: Roles, on_free: Callable[[], None] | None = None) -> int:
+        """Returns the id of a reference to it."""
         methods, name = Methods(hosted), type(hosted).__name__
         new = self.engine.make("Host", name, list(methods.offered), methods.withheld, list(roles.items()))
         self._objects[new] = methods
         if on_free is not None:
             self._on_free[new] = on_free
-        return Handle(self.engine, new)
+        return new
 
     def deliver(self, delivery: bytes) -> None:
         """The method starts here and now. One that was queued could start after a revocation."""

@@ -2,30 +2,44 @@
 
 import asyncio
 import contextvars
-import inspect
 import itertools
+import logging
 import weakref
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from typing import Any, Generic, TypeVar
 
-from ._errors import Failed, Invalid
-from ._hosting import carry_call, current_call, text_of
+from ._errors import Cancelled, Error, Failed, Invalid
+from ._hosting import Objects, carry_call, current_call, text_of
+from ._owners import claim, forget_unused
+from ._references import Handle, Made
+from ._tries import Beginning
 
 T = TypeVar("T")
 
 _TAKEN = "items of this stream went to another reader, or to a call that was given up"
 _CANCELLED = "the program that makes this stream has cancelled it, or is exiting"
+_LEFT = "this stream has lost its reader: make a new one"
+_LOST = "a stream took an item after its reader had left, and that item is lost"
 
-# Generators that a cancellation or an error has finished would tell a second stream that they are done.
-_cut: weakref.WeakSet[object] = weakref.WeakSet()
+
+def make_stream(objects: Objects, items: Iterable[T] | AsyncIterable[T]) -> Handle:
+    # It must not hold the handle, which would then never be collected.
+    maker = Maker(items, lambda: objects.engine.tell("Drop", new))
+    new: int = objects.add(maker, {"any": ["next"]}, on_free=maker._stop)
+    return Made(objects.engine, new, maker._beginning, weakref.WeakMethod(maker._call_failed))
 
 
 class Maker(Generic[T]):
     """Gives an iterable's items to one reader."""
 
-    def __init__(self, items: Iterable[T] | AsyncIterable[T]) -> None:
+    def __init__(self, items: Iterable[T] | AsyncIterable[T], release: Callable[[], None]) -> None:
+        """`release` lets go of the program's own reference."""
+        self._release = release
+        self._beginning = Beginning()
+        self._is_asked = False
+        self._waiting = 0
         self._source: Iterator[T] | _AsyncSource[T] | None = (
-            _AsyncSource(aiter(items)) if isinstance(items, AsyncIterable) else iter(items)
+            _AsyncSource(aiter(items), self._beginning) if isinstance(items, AsyncIterable) else iter(items)
         )
         self._context = contextvars.copy_context()
         self._given = 0
@@ -42,11 +56,14 @@ class Maker(Generic[T]):
             if isinstance(self._source, _AsyncSource):
                 self._pull = self._pull or asyncio.create_task(self._take())
                 waits: list[asyncio.Future[Any]] = [self._pull, call.gone]
+                self._waiting += 1
                 await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+                self._waiting -= 1
             else:
                 await self._take()
         if call.gone.done():
             call.refuse(call.gone.result())
+            self._withdraw(call.gone.result(), is_remote=call.caller is not None)
         elif seen != self._given:
             call.refuse(Invalid(_TAKEN))
         elif self._batch is None:
@@ -61,25 +78,44 @@ class Maker(Generic[T]):
             if self._batch:
                 self._given, self._batch, self._pull = self._given + 1, None, None
 
+    def _withdraw(self, why: Error, *, is_remote: bool) -> None:
+        if self._waiting == 0 and not isinstance(why, Cancelled):
+            # A broken session keeps the stream for a while, and its source must take nothing meanwhile.
+            self._stop()
+        elif self._waiting == 0 and is_remote:
+            # She may ask again or let go, and the program's variable must not hide that.
+            self._release()
+
+    def _call_failed(self) -> None:
+        # One that nobody has read can be passed again.
+        if self._is_asked:
+            self._stop()
+
+    def _stop(self) -> None:
+        if self._source is not None:
+            if self._batch or (isinstance(self._source, _AsyncSource) and self._source.has_item):
+                logging.getLogger("grano").error(_LOST)
+            self._fail(Failed(_LEFT))
+
     async def _take(self) -> None:
-        items = self._source.items if isinstance(self._source, _AsyncSource) else self._source
-        is_generator = inspect.isgenerator(items) or inspect.isasyncgen(items)
         try:
+            if not self._is_asked:
+                self._is_asked = True
+                claim(self._source.items if isinstance(self._source, _AsyncSource) else self._source)
             if isinstance(self._source, _AsyncSource):
                 self._batch = await self._source.take()
             elif self._source is not None:
                 self._context.run(carry_call())
                 self._batch = self._context.run(list, itertools.islice(self._source, 1))
-            if self._batch == [] and is_generator and items in _cut:
-                raise Failed("an earlier stream has ended this generator: make a new one")
+                for item in self._batch:
+                    self._beginning.add(item)
+            if self._batch == []:
+                self._beginning.end()
+                self._let_go()
         except BaseException as error:
-            if is_generator:
-                _cut.add(items)
             self._fail(error)
             if not isinstance(error, Exception):
                 raise
-        if self._batch == []:
-            self._let_go()
 
     def _fail(self, error: BaseException) -> str:
         """Returns the first failure, which is final."""
@@ -94,6 +130,7 @@ class Maker(Generic[T]):
         if isinstance(self._source, _AsyncSource):
             self._source.stop()
         self._source = self._pull = None
+        forget_unused()
 
 
 class _AsyncSource(Generic[T]):
@@ -102,8 +139,11 @@ class _AsyncSource(Generic[T]):
     So this keeps an idle one of each kind, and believes an end only while both are there.
     """
 
-    def __init__(self, items: AsyncIterator[T]) -> None:
+    def __init__(self, items: AsyncIterator[T], beginning: Beginning) -> None:
         self.items = items
+        # The source has given it, and `take` has yet to.
+        self.has_item = False
+        self._beginning = beginning
         self._generator = _endless()
         self._task = asyncio.get_running_loop().create_task(_idle(self._generator))
         self._asked: asyncio.Queue[tuple[Callable[[], object], asyncio.Future[list[T]]]] = asyncio.Queue()
@@ -118,6 +158,7 @@ class _AsyncSource(Generic[T]):
         outcome = item if item in done else done.pop()
         if outcome.cancelled():
             raise Failed(_CANCELLED)
+        self.has_item = False
         return outcome.result()
 
     async def _pull_each(self) -> list[T]:
@@ -126,11 +167,18 @@ class _AsyncSource(Generic[T]):
             join_call, item = await self._asked.get()
             join_call()
             try:
-                item.set_result([await anext(self.items)])
+                batch = [await anext(self.items)]
             except StopAsyncIteration:
                 if not self._task.cancelling() and await anext(self._generator, False):
                     return []
                 break
+            if self._puller is None:
+                # It has swallowed its cancellation.
+                logging.getLogger("grano").error(_LOST)
+            self._beginning.add(batch[0])
+            self.has_item = True
+            item.set_result(batch)
+            del batch
         raise Failed(_CANCELLED)
 
     def stop(self) -> None:

@@ -1,15 +1,17 @@
 """A ticket that is kept open, and work that goes on through its breaks."""
 
 import asyncio
+import contextlib
 import random
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from copy import copy
 from typing import Any, Generic, NoReturn, Self, TypeVar, cast
 
 from ._errors import Error, Failed, Invalid, OutcomeUnknown, Refused, Revoked
-from ._references import Handle, Ref, ask
+from ._references import Handle, Ref, ask, retries
 from ._streams import Stream, items
+from ._tries import Tries
 
 R = TypeVar("R", bound=Ref)
 T = TypeVar("T")
@@ -39,6 +41,18 @@ class _Setbacks:
         return True
 
 
+@contextlib.contextmanager
+def _within(tries: Tries) -> Iterator[None]:
+    """Runs one try."""
+    outer = retries.get()
+    retries.set((*outer, tries))
+    try:
+        yield
+    finally:
+        retries.set(outer)
+        tries.next()
+
+
 class Reconnecting(Generic[R]):
     """A ticket that is kept open. `with` stops that at the end of the block."""
 
@@ -54,12 +68,14 @@ class Reconnecting(Generic[R]):
 
         So its calls must be harmless to repeat, or have the same key each time. An error that `did_not_run`
         holds for every attempt, and any other that ends it is the `__cause__` of an `OutcomeUnknown`.
+        A stream of bytes fails unless it begins as it did in the earlier attempts.
         """
         setbacks, may_have_run, end = _Setbacks(), False, time.time() + _GIVE_UP_SECONDS
+        tries = Tries()
         while True:
             opened = None
             try:
-                with (opened := await self.get()):
+                with (opened := await self.get()), _within(tries):
                     return await attempt(opened)
             except Error as error:
                 if opened is not None and time.time() < end and await setbacks.outlast(error):

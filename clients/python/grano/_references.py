@@ -5,7 +5,10 @@ Their own members start with an underscore, so that any other name can be a meth
 
 import asyncio
 import contextlib
+import contextvars
 import dataclasses
+import itertools
+import weakref
 from collections.abc import Callable, Generator, Sequence
 from copy import copy
 from functools import partial
@@ -15,6 +18,7 @@ import msgpack
 
 from ._engine import Body, Engine
 from ._errors import Error, Failed, Invalid
+from ._tries import Beginning, Tries
 
 T_co = TypeVar("T_co", covariant=True)
 
@@ -23,6 +27,9 @@ _BIG_INTEGER = 2
 _SOME = 6
 _MAX_DEPTH = 128
 _READING_ERRORS = IndexError, RecursionError, TypeError, ValueError
+
+# Those of each `retry` that the running code is an attempt of.
+retries: contextvars.ContextVar[tuple[Tries, ...]] = contextvars.ContextVar("grano retries", default=())
 
 
 class Ref:
@@ -105,10 +112,31 @@ class Handle(Ref):
             self._engine.collected.append(self._id)
 
 
+class Made(Handle):
+    """A stream that this client makes, as the calls that pass it see it."""
+
+    __slots__ = ("_beginning", "_call_failed")
+
+    def __init__(
+        self, engine: Engine, new: int, beginning: Beginning, call_failed: weakref.ref[Callable[[], None]]
+    ) -> None:
+        super().__init__(engine, new)
+        self._beginning, self._call_failed = beginning, call_failed
+
+
 class Pending(Ref, Reply[Any]):
     """A reply, which also stands for its result in case that is a reference."""
 
-    __slots__ = ("_error", "_is_released", "_items_before", "_piped", "_value", "_wait", "_waiters")
+    __slots__ = (
+        "_error",
+        "_is_released",
+        "_items_before",
+        "_on_failure",
+        "_piped",
+        "_value",
+        "_wait",
+        "_waiters",
+    )
     _wait: int
 
     def __init__(self, engine: Engine) -> None:
@@ -119,6 +147,8 @@ class Pending(Ref, Reply[Any]):
         self._items_before: Sequence[Any] = ()
         self._piped: int | None = None
         self._is_released = False
+        # For the streams among its arguments. Their references would keep them open.
+        self._on_failure: Sequence[weakref.ref[Callable[[], None]]] = ()
         # It is `None` once the result has come.
         self._waiters: list[asyncio.Future[None]] | None = []
 
@@ -171,6 +201,8 @@ class Pending(Ref, Reply[Any]):
     def _finish(self, outcome: Body | Error) -> None:
         if isinstance(outcome, Error):
             self._error = self._new_error(outcome)
+            for tell in filter(None, [it() for it in self._on_failure]):
+                tell()
         else:
             try:
                 self._value = from_body(self._engine, outcome)
@@ -195,15 +227,13 @@ def start_call(
     engine = target._engine
     reply = Pending(engine)
     try:
-        reply._wait = engine.wait(
-            reply._finish,
-            "Call",
-            target._get_id(),
-            method,
-            to_body(engine, list(values)),
-            timeout_ms,
-            start_within_ms,
-        )
+        passed: list[Made] = []
+        called, body = target._get_id(), to_body(engine, list(values), passed)
+        reply._wait = engine.wait(reply._finish, "Call", called, method, body, timeout_ms, start_within_ms)
+        if passed:
+            reply._on_failure = [it._call_failed for it in passed]
+            for stream, tries in itertools.product(passed, retries.get()):
+                tries.add(method, body[0], stream._beginning)
     except Error as error:
         reply._finish(error)
     return reply
@@ -234,12 +264,15 @@ def id_in(engine: Engine, reference: Ref) -> int:
         raise Invalid(f"a reference cannot be passed: {error}") from error
 
 
-def to_body(engine: Engine, value: object) -> Body:
+def to_body(engine: Engine, value: object, passed: list[Made] | None = None) -> Body:
+    """It adds this client's own streams to `passed`."""
     ids: list[int] = []
 
     def plain(item: object) -> object:
         if isinstance(item, Ref):
             ids.append(id_in(engine, item))
+            if passed is not None and isinstance(item, Made):
+                passed.append(item)
             return msgpack.ExtType(_REFERENCE, (len(ids) - 1).to_bytes(4))
         if isinstance(item, int):
             if -(1 << 63) <= item < 1 << 64:
