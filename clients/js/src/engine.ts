@@ -16,6 +16,7 @@ import type {
   Waits,
 } from './seam.js';
 import { askForTurn, type Driven, running } from './steps.js';
+import { Unheard } from './unheard.js';
 
 /** How long a command's turn may wait for those of other callers. */
 const PATIENCE_MS = 10;
@@ -50,6 +51,7 @@ export interface Hosting {
 export class Engine implements Driven {
   /** The unanswered call that the running code is part of. */
   within: { readonly id: Id; readonly isAnswered: boolean } | undefined;
+  readonly unheard = new Unheard();
   readonly #core: Core;
   readonly #network: Network;
   readonly #hosting: Hosting;
@@ -119,6 +121,7 @@ export class Engine implements Driven {
     this.#hosting.freeAll();
     for (const done of this.#waits.values()) done({ Err: [kind, why] });
     this.#waits.clear();
+    this.unheard.close();
     await this.#network.close();
   }
 

@@ -7,9 +7,9 @@ import {
   DISPOSE,
   ENGINE,
   Handle,
-  ID,
   Methods,
   Pending,
+  STAND_IN,
   type Target,
   TRIES,
   targetOf,
@@ -30,7 +30,7 @@ function ask<T>(name: 'Settled' | 'Broken' | 'Ready' | 'Flush' | 'Identity', ref
   const target = targetOf(reference);
   return from(
     target,
-    Pending.start(target[ENGINE], name, () => [target[ID]()]),
+    Pending.start(target[ENGINE], name, () => [target[STAND_IN]()]),
   );
 }
 
@@ -62,7 +62,7 @@ export function oneway<T>(reference: Reference<T>): Sender<T> {
   const engine = target[ENGINE];
   return new Methods((method, values) => {
     try {
-      engine.order('Send', target[ID](), method, toBody(engine, values));
+      engine.order('Send', target[STAND_IN](), method, toBody(engine, values));
     } catch (error) {
       const isBreak = error instanceof NotDelivered || error instanceof OutcomeUnknown;
       if (!isBreak || untilSureMs() === 0) throw error;
@@ -108,13 +108,16 @@ export async function identity(reference: Reference): Promise<Identity & { reado
 /** A reference that allows only what this role does, as does whatever comes out of it. Its host checks. */
 export function narrow<T>(reference: Reference<T>, role: string): Ref<T> {
   const target = targetOf(reference);
-  return from(target, new Handle(target[ENGINE], target[ENGINE].make('Narrow', target[ID](), role)));
+  return from(target, new Handle(target[ENGINE], target[ENGINE].make('Narrow', target[STAND_IN](), role)));
 }
 
 /** A reference that is revoked this long from now, with whatever has crossed it. Its host checks. */
 export function expiresIn<T>(reference: Reference<T>, lifetimeMs: number): Ref<T> {
   const target = targetOf(reference);
-  return from(target, new Handle(target[ENGINE], target[ENGINE].make('ExpiresIn', target[ID](), lifetimeMs)));
+  return from(
+    target,
+    new Handle(target[ENGINE], target[ENGINE].make('ExpiresIn', target[STAND_IN](), lifetimeMs)),
+  );
 }
 
 /** Shares an object that this client hosts. Whatever crosses the share, either way, ends with it. */
@@ -122,7 +125,7 @@ export function revocable<T>(reference: Reference<T>): [Ref<T>, Revoker] {
   const target = targetOf(reference);
   const engine = target[ENGINE];
   const id = engine.newId();
-  const shared = new Handle(engine, engine.make('Revocable', id, target[ID]()));
+  const shared = new Handle(engine, engine.make('Revocable', id, target[STAND_IN]()));
   const revoke = async () => void (await Pending.start(engine, 'Revoke', () => [id]));
   engine.dropWith(revoke, id);
   return [shared as never, { revoke }];

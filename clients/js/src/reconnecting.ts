@@ -30,7 +30,7 @@ export interface Reconnecting<T> extends Disposable {
     follow: (opened: Ref<T>, after: string | 0) => Stream<[position: string, item: I]>,
     options?: Options,
   ): AsyncGenerator<[position: string, item: I], void>;
-  /** Stops reopening, as `using` does. */
+  /** Stops reopening, as `using` does. Whatever waits for a reference fails. */
   close(): void;
 }
 
@@ -63,7 +63,7 @@ export function keepOpen<T>(engine: Engine, ticket: string): Reconnecting<T> {
   const id = engine.make('KeepOpen', ticket);
   const current = (signal?: AbortSignal) =>
     Pending.start(engine, 'Current', () => [id], signal) as unknown as Promise<Ref<T>>;
-  const close = () => engine.tell('Drop', id);
+  const close = () => engine.tell('Unkeep', id);
   engine.dropWith(current, id);
   return {
     get: () => current() as never,

@@ -1,7 +1,7 @@
 // What stands behind the types `Ref` and `Reply`. Their own members are symbols, so that any name can be a method's.
 import { mayBeAheadMs, untilSureMs } from './clock.js';
 import type { Engine } from './engine.js';
-import { Cancelled, Failed, Invalid, toError } from './errors.js';
+import { Cancelled, Failed, GranoError, Invalid, toError } from './errors.js';
 import { readValue } from './reader.js';
 import type { Body, Id, Outcome, Waits } from './seam.js';
 import { admit } from './steps.js';
@@ -16,8 +16,10 @@ export const ASYNC_DISPOSE: typeof Symbol.asyncDispose =
 export const ENGINE = Symbol('engine');
 export const ID = Symbol('id');
 export const CANCEL = Symbol('cancel');
+export const STAND_IN = Symbol('stand-in');
 export const TRIES = Symbol('tries');
 export const CALL_FAILED = Symbol('call failed');
+const HEARD = Symbol('heard');
 const INVOKE = Symbol('invoke');
 
 /** A stream that this client makes, as the calls that pass it see it. */
@@ -84,6 +86,11 @@ export abstract class Target extends Callable {
   abstract [ID](): Id;
   abstract [DISPOSE](): void;
 
+  /** The same, but a reply that has failed has one too, which is broken and counts its one-way messages. */
+  [STAND_IN](): Id {
+    return this[ID]();
+  }
+
   [INVOKE](method: string, values: unknown[]): Pending {
     return call(this, method, values);
   }
@@ -113,13 +120,16 @@ export class Handle extends Target {
 type Ending = { value: unknown } | { error: unknown };
 type OnValue<T> = ((value: unknown) => T | PromiseLike<T>) | null;
 
-/** A reply. It makes a promise only when asked, so one that nobody awaits is no unhandled rejection. */
+/** A reply. It makes a promise only when asked, so one that nobody awaits is logged, and is no unhandled rejection. */
 export class Pending extends Target {
   #wait = 0;
   #ending: Ending | undefined;
   readonly #waiters: ((ending: Ending) => void)[] = [];
-  /** The reference to its result, until that has come. */
-  #piped: Id | undefined;
+  /** The reference to its result, until that has come and is a reference. */
+  #piped: Handle | undefined;
+  /** What to log its failure as, unless the program has shown that it will hear of it. */
+  #method: string | undefined;
+  #onHeard: (() => void) | undefined;
   #isReleased = false;
   /** Its success says that other nodes have stopped something, as an error may. */
   #isFenced = false;
@@ -134,15 +144,18 @@ export class Pending extends Target {
     fields: () => Waits[Name],
     signal?: AbortSignal,
     passed?: Passed[],
+    method?: string,
   ): Pending {
     const pending = new Pending(engine);
     pending.#passed = passed;
+    pending.#method = name === 'Flush' ? 'flush' : method;
     pending.#isFenced = name === 'Revoke' || name === 'Close';
     try {
       if (signal?.aborted) throw new Cancelled('its signal had been aborted');
       pending.#wait = engine.wait((outcome) => pending.#finish(outcome), name, fields());
     } catch (error) {
       pending.#ending = { error };
+      pending.#noteFailure(error);
       return pending;
     }
     if (signal) {
@@ -156,26 +169,55 @@ export class Pending extends Target {
   [ID](): Id {
     if (this.#isReleased) throw new Invalid('the reference has been released');
     if (!this.#ending) {
-      this.#piped ??= this[ENGINE].make('Pipe', this.#wait);
-      return this.#piped;
+      this.#piped ??= new Handle(this[ENGINE], this[ENGINE].make('Pipe', this.#wait));
+      return this.#piped[ID]();
     }
     if ('error' in this.#ending) throw this.#ending.error;
     if (this.#ending.value instanceof Handle) return this.#ending.value[ID]();
     throw new Invalid('the result is not a reference');
   }
 
+  override [STAND_IN](): Id {
+    try {
+      return this[ID]();
+    } catch (error) {
+      if (this.#isReleased || !this.#ending || this.#result()) throw error;
+      const why = error instanceof GranoError ? error : new Invalid(String(error));
+      const engine = this[ENGINE];
+      this.#piped ??= new Handle(engine, engine.make('Unpiped', why.name, why.message, why.isLostForward));
+      return this.#piped[ID]();
+    }
+  }
+
   [CANCEL](): void {
-    if (!this.#ending) this[ENGINE].tell('Cancel', this.#wait);
+    if (this.#ending) return;
+    this[HEARD]();
+    this[ENGINE].tell('Cancel', this.#wait);
+  }
+
+  /** Its failure will reach the program, by itself or as that of a call on it. */
+  [HEARD](): void {
+    this.#method = undefined;
+    this.#onHeard?.();
+  }
+
+  #noteFailure(error: unknown): void {
+    if (this.#method !== undefined) this.#onHeard = this[ENGINE].unheard.add(this, this.#method, error);
+  }
+
+  #result(): Handle | undefined {
+    const value = this.#ending && 'value' in this.#ending && this.#ending.value;
+    return value instanceof Handle ? value : undefined;
   }
 
   [DISPOSE](): void {
     this.#isReleased = true;
-    if (this.#ending && 'value' in this.#ending && this.#ending.value instanceof Handle)
-      this.#ending.value[DISPOSE]();
+    if (this.#ending) (this.#result() ?? this.#piped)?.[DISPOSE]();
   }
 
   // biome-ignore lint/suspicious/noThenProperty: it is there to be awaited.
   then<T, E>(onValue?: OnValue<T>, onError?: OnValue<E>): Promise<T | E> {
+    this[HEARD]();
     return new Promise((resolve, reject) => {
       const settle = (ending: Ending) => {
         const wake = () =>
@@ -204,7 +246,8 @@ export class Pending extends Target {
     } catch (cause) {
       this.#ending = { error: new Failed(`the result cannot be read: ${cause}`, { cause }) };
     }
-    if (this.#piped !== undefined) this[ENGINE].tell('Drop', this.#piped);
+    if (this.#result()) this.#piped?.[DISPOSE]();
+    if ('error' in this.#ending) this.#noteFailure(this.#ending.error);
     // It runs the program's code, which must wait for the end of the core's turn.
     if (Err) for (const stream of this.#passed ?? []) queueMicrotask(() => stream[CALL_FAILED]());
     this.#passed = undefined;
@@ -227,12 +270,13 @@ export function call(target: Target, method: string, values: unknown[], options?
   const [engine, tries] = [target[ENGINE], target[TRIES]];
   const passed: Passed[] = [];
   const fields = (): Waits['Call'] => {
+    if (target instanceof Pending) target[HEARD]();
     const [id, body] = [target[ID](), toBody(engine, values, passed)];
     for (const { beginning } of passed) tries?.add(method, body[0], beginning);
     const startWithinMs = options?.startWithinMs && options.startWithinMs - mayBeAheadMs();
     return [id, method, body, options?.timeoutMs, startWithinMs];
   };
-  const reply = Pending.start(engine, 'Call', fields, options?.signal, passed);
+  const reply = Pending.start(engine, 'Call', fields, options?.signal, passed, method);
   reply[TRIES] = tries;
   return reply;
 }

@@ -1,5 +1,5 @@
 // What passes to and from the core. crates/grano-client/src/seam.rs says what each part means.
-import type { Failure } from './errors.js';
+import type { ErrorKind, Failure } from './errors.js';
 
 export type Id = number;
 export type Body = [bytes: Uint8Array, references: Id[]];
@@ -14,6 +14,7 @@ export type Settings = [hints: string[], publicOnly: boolean, relays: readonly s
 export interface Makers {
   KeepOpen: [ticket: string];
   Pipe: [wait: Id];
+  Unpiped: [kind: ErrorKind, why: string, isLostForward: boolean];
   Host: [
     name: string,
     methods: string[],
@@ -54,6 +55,7 @@ export interface Orders {
   WhileShared: [reference: Id];
   Read: [source: Id];
   Drop: [id: Id];
+  Unkeep: [kept: Id];
   Resolved: [hint: string, places: Found];
   Receive: [from: Place, datagram: Uint8Array];
 }

@@ -60,7 +60,8 @@ class Client:
         """Delivers the one-way messages, and then breaks all references to and from this client.
 
         It raises `OutcomeUnknown` if a one-way message may not have started, and waits up to 45 s for a
-        reference that one needs. Unlike `flush`, it does not report what a break or a revocation has lost.
+        reference that one needs. It logs what an earlier break or a revocation has lost unless the program
+        has heard of that, and the failed calls that nobody has awaited.
         """
         if self._closing is None:
             # Before the next turn, or a break which that finds would count as an earlier one.

@@ -13,7 +13,6 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Protocol
 
 import msgpack
@@ -21,8 +20,10 @@ import msgpack
 from ._core import Core
 from ._deputy import Deputy
 from ._errors import Error, Invalid, NotDelivered, OutcomeUnknown, to_error
+from ._lookups import Lookups
 from ._steps import Steps
 from ._udp import Place, Udp, resolve
+from ._unheard import Unheard
 
 Body = tuple[bytes, list[int]]
 Done = Callable[[Body | Error], None]
@@ -50,6 +51,7 @@ class Engine:
         self.new_id = itertools.count(1).__next__
         # The collector runs on any thread and amid any code, so it only leaves ids here for the next turn.
         self.collected: deque[int] = deque()
+        self.unheard = Unheard()
         self._thread = threading.get_ident()
         self._hosting = hosting
         self._core: Core | None = Core(hosting.deliver, public_only, relays)
@@ -62,7 +64,7 @@ class Engine:
         self._served_at = 0.0
         self._waits: dict[int, Done] = {}
         # A new link's lease runs while its hint is looked up, so that must not wait for the loop.
-        self._lookups = ThreadPoolExecutor(thread_name_prefix="grano")
+        self._lookups = Lookups()
         self._found: deque[bytes] = deque()
         self._timer: asyncio.TimerHandle | None = None
         # uvloop's handle does not always know that.
@@ -78,9 +80,10 @@ class Engine:
         with self._driving:
             self._core = None
         self._udp.close()
-        self._lookups.shutdown(wait=False, cancel_futures=True)
+        self._lookups.stop()
         while self._waits:
             self._waits.popitem()[1](OutcomeUnknown(self._why_stopped))
+        self.unheard.close()
 
     def disown(self) -> None:
         """In the child of a fork, where it could take the parent's replies for its own."""
@@ -134,6 +137,7 @@ class Engine:
     def _turn(self) -> None:
         if self._core is None:
             return
+        self.unheard.log_unreachable()
         while self.collected:
             self.order("Drop", self.collected.popleft())
         with self._driving:
@@ -172,7 +176,7 @@ class Engine:
         elif event == "Untold":
             self.loop.call_soon(logging.getLogger("grano").warning, "%s", *fields)
         elif event == "Resolve":
-            self._lookups.submit(self._look_up, *fields)
+            self._lookups.start(fields[0], self._look_up)
 
     def _look_up(self, hint: str) -> None:
         result: dict[str, list[Place] | str]

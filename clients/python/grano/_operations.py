@@ -42,6 +42,12 @@ class _View(Ref):
     def _get_id(self) -> int:
         return self._reference._get_id()
 
+    def _stand_in(self) -> int:
+        return self._reference._stand_in()
+
+    def _note_heard(self) -> None:
+        self._reference._note_heard()
+
     def _release(self) -> None:
         self._reference._release()
 
@@ -86,7 +92,7 @@ def oneway(reference: Ref) -> Any:
     engine = reference._engine
 
     def send(method: str, values: tuple[object, ...]) -> None:
-        engine.order("Send", reference._get_id(), method, to_body(engine, values))
+        engine.order("Send", reference._stand_in(), method, to_body(engine, values))
 
     return _View(reference, send)
 
@@ -118,7 +124,7 @@ def ready(reference: Ref) -> Reply[None]:
 
 def flush(reference: Ref) -> Reply[None]:
     """Confirms that every message which was sent on the reference before has started. See `Error.lost`."""
-    return ask("Flush", _bare(reference))
+    return ask("Flush", _bare(reference), "flush")
 
 
 async def identity(reference: Ref) -> Identity:
@@ -130,18 +136,18 @@ async def identity(reference: Ref) -> Identity:
 def narrow(reference: R, role: str) -> R:
     """A reference that allows only what this role does, as does whatever comes out of it. Its host checks."""
     engine = reference._engine
-    return cast(R, Handle(engine, engine.make("Narrow", _bare(reference)._get_id(), role)))
+    return cast(R, Handle(engine, engine.make("Narrow", _bare(reference)._stand_in(), role)))
 
 
 def expires_in(reference: R, seconds: float) -> R:
     """A reference that is revoked this long from now, with whatever has crossed it. Its host checks."""
     engine = reference._engine
-    return cast(R, Handle(engine, engine.make("ExpiresIn", _bare(reference)._get_id(), seconds * 1e3)))
+    return cast(R, Handle(engine, engine.make("ExpiresIn", _bare(reference)._stand_in(), seconds * 1e3)))
 
 
 def revocable(reference: R) -> tuple[R, Revoker]:
     """Shares an object that this client hosts. Whatever crosses the share, either way, ends with it."""
     engine = reference._engine
     revoker = engine.new_id()
-    shared = Handle(engine, engine.make("Revocable", revoker, reference._get_id()))
+    shared = Handle(engine, engine.make("Revocable", revoker, reference._stand_in()))
     return cast(R, shared), Revoker(Handle(engine, revoker))

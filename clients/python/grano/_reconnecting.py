@@ -54,10 +54,10 @@ def _within(tries: Tries) -> Iterator[None]:
 
 
 class Reconnecting(Generic[R]):
-    """A ticket that is kept open. `with` stops that at the end of the block."""
+    """A ticket that is kept open. `with` stops that at the end of the block, and fails whatever waits."""
 
     def __init__(self, handle: Handle) -> None:
-        self._handle = handle
+        self._handle, self._id = handle, handle._get_id()
 
     def get(self) -> R:
         """A reference that has not broken. It waits for one, and fails once the ticket is refused."""
@@ -100,7 +100,7 @@ class Reconnecting(Generic[R]):
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._handle._release()
+        self._handle._engine.tell("Unkeep", self._id)
 
 
 class _Resuming(AsyncGenerator[tuple[str, T], None], Generic[R, T]):

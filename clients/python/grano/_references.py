@@ -8,6 +8,7 @@ import contextlib
 import contextvars
 import dataclasses
 import itertools
+import time
 import weakref
 from collections.abc import Callable, Generator, Sequence
 from copy import copy
@@ -26,6 +27,12 @@ _REFERENCE = 0
 _BIG_INTEGER = 2
 _SOME = 6
 _MAX_DEPTH = 128
+# Keys that collide take the square of their number, which is little in a smaller body or map.
+_LARGE_BYTES = 4096
+_LARGE_PAIRS = 64
+# The processor time that a body's maps get, beyond what each sound key takes.
+_HASHING_SECONDS = 1.0
+_SECONDS_PER_KEY = 2e-7
 _READING_ERRORS = IndexError, RecursionError, TypeError, ValueError
 
 # Those of each `retry` that the running code is an attempt of.
@@ -44,6 +51,13 @@ class Ref:
 
     def _get_id(self) -> int:
         raise NotImplementedError
+
+    def _stand_in(self) -> int:
+        """The same, but a reply that has failed has one too, which is broken and counts its losses."""
+        return self._get_id()
+
+    def _note_heard(self) -> None:
+        """If it is a reply, its failure will reach the program, by itself or as that of a call on it."""
 
     def _release(self) -> None:
         raise NotImplementedError
@@ -131,6 +145,7 @@ class Pending(Ref, Reply[Any]):
         "_error",
         "_is_released",
         "_items_before",
+        "_method",
         "_on_failure",
         "_piped",
         "_value",
@@ -139,13 +154,16 @@ class Pending(Ref, Reply[Any]):
     )
     _wait: int
 
-    def __init__(self, engine: Engine) -> None:
+    def __init__(self, engine: Engine, method: str | None = None) -> None:
         self._engine = engine
+        # What to log its failure as, unless the program has shown that it will hear of it.
+        self._method = method
         self._value: object = None
         self._error: Error | None = None
         # If the result is a list that cannot be read whole.
         self._items_before: Sequence[Any] = ()
-        self._piped: int | None = None
+        # The reference to its result, until that has come and is a reference.
+        self._piped: Handle | None = None
         self._is_released = False
         # For the streams among its arguments. Their references would keep them open.
         self._on_failure: Sequence[weakref.ref[Callable[[], None]]] = ()
@@ -153,6 +171,7 @@ class Pending(Ref, Reply[Any]):
         self._waiters: list[asyncio.Future[None]] | None = []
 
     def __await__(self) -> Generator[Any, None, Any]:
+        self._note_heard()
         # Another loop's code is about to hear that it cannot use this client.
         if self._waiters is not None or asyncio.get_running_loop() is self._engine.loop:
             try:
@@ -176,13 +195,28 @@ class Pending(Ref, Reply[Any]):
         if self._is_released:
             raise Invalid("the reference has been released")
         if self._waiters is not None:
-            self._piped = self._piped or self._engine.make("Pipe", self._wait)
-            return self._piped
+            self._piped = self._piped or Handle(self._engine, self._engine.make("Pipe", self._wait))
+            return self._piped._get_id()
         if self._error is not None:
             raise self._new_error(self._error)
         if isinstance(self._value, Handle):
             return self._value._get_id()
         raise Invalid("the result is not a reference")
+
+    def _stand_in(self) -> int:
+        try:
+            return self._get_id()
+        except Error as why:
+            if self._is_released or self._waiters is not None or isinstance(self._value, Handle):
+                raise
+            fields = type(why).__name__, str(why), why.is_lost_forward
+        self._piped = self._piped or Handle(self._engine, self._engine.make("Unpiped", *fields))
+        return self._piped._get_id()
+
+    def _note_heard(self) -> None:
+        if self._method is not None and self._error is not None:
+            self._engine.unheard.remove(self)
+        self._method = None
 
     @staticmethod
     def _new_error(error: Error) -> Error:
@@ -191,12 +225,15 @@ class Pending(Ref, Reply[Any]):
 
     def _cancel(self) -> None:
         if self._waiters is not None:
+            self._note_heard()
             self._engine.tell("Cancel", self._wait)
 
     def _release(self) -> None:
         self._is_released = True
         if isinstance(self._value, Handle):
             self._value._release()
+        elif self._piped is not None and self._waiters is None:
+            self._piped._release()
 
     def _finish(self, outcome: Body | Error) -> None:
         if isinstance(outcome, Error):
@@ -208,11 +245,13 @@ class Pending(Ref, Reply[Any]):
                 self._value = from_body(self._engine, outcome)
             except _Unreadable as error:
                 self._error, self._items_before = Failed(*error.args), error.before
-        if self._piped is not None:
-            self._engine.tell("Drop", self._piped)
+        if self._piped is not None and isinstance(self._value, Handle):
+            self._piped._release()
+        if self._error is not None and self._method is not None:
+            self._engine.unheard.add(self, self._method, self._error)
+        waiters, self._waiters = self._waiters, None
         if self._is_released:
             self._release()
-        waiters, self._waiters = self._waiters, None
         for waiter in waiters or ():
             self._engine.steps.admit(waiter)
 
@@ -225,7 +264,8 @@ def start_call(
     start_within_ms: float | None = None,
 ) -> Pending:
     engine = target._engine
-    reply = Pending(engine)
+    reply = Pending(engine, method)
+    target._note_heard()
     try:
         passed: list[Made] = []
         called, body = target._get_id(), to_body(engine, list(values), passed)
@@ -239,9 +279,11 @@ def start_call(
     return reply
 
 
-def start_wait(engine: Engine, name: str, fields: Callable[[], list[object]]) -> Pending:
+def start_wait(
+    engine: Engine, name: str, fields: Callable[[], list[object]], method: str | None = None
+) -> Pending:
     """An error in making `fields` becomes its result."""
-    reply = Pending(engine)
+    reply = Pending(engine, method)
     try:
         reply._wait = engine.wait(reply._finish, name, *fields())
     except Error as error:
@@ -249,8 +291,8 @@ def start_wait(engine: Engine, name: str, fields: Callable[[], list[object]]) ->
     return reply
 
 
-def ask(name: str, reference: Ref) -> Pending:
-    return start_wait(reference._engine, name, lambda: [reference._get_id()])
+def ask(name: str, reference: Ref, method: str | None = None) -> Pending:
+    return start_wait(reference._engine, name, lambda: [reference._stand_in()], method)
 
 
 def id_in(engine: Engine, reference: Ref) -> int:
@@ -317,7 +359,8 @@ def from_body(engine: Engine, body: Body) -> Any:
             _check_some(data)
         return int.from_bytes(data, signed=True) if code == _BIG_INTEGER else msgpack.ExtType(code, data)
 
-    options: dict[str, Any] = {"ext_hook": extension, "object_pairs_hook": _to_dict, "strict_map_key": False}
+    to_dict = _to_dict if len(body[0]) < _LARGE_BYTES else _LargeMaps().to_dict
+    options: dict[str, Any] = {"ext_hook": extension, "object_pairs_hook": to_dict, "strict_map_key": False}
     try:
         return msgpack.unpackb(body[0], **options)
     except _READING_ERRORS as error:
@@ -343,10 +386,32 @@ def _check_some(inner: bytes) -> None:
 
 
 def _to_dict(pairs: list[tuple[object, object]]) -> dict[object, object]:
-    entries = {_to_key(key): value for key, value in pairs}
+    return _checked({_to_key(key): value for key, value in pairs}, pairs)
+
+
+def _checked(entries: dict[object, object], pairs: list[tuple[object, object]]) -> dict[object, object]:
     if len(entries) < len(pairs):
         raise ValueError("a map has keys that Python takes for equal")
     return entries
+
+
+class _LargeMaps:
+    """Python seeds only the hashes of text and bytes, so a sender can choose other keys that collide."""
+
+    def __init__(self) -> None:
+        self._seconds = 0.0
+
+    def to_dict(self, pairs: list[tuple[object, object]]) -> dict[object, object]:
+        if len(pairs) <= _LARGE_PAIRS or all(isinstance(key, str | bytes) for key, _ in pairs):
+            return _to_dict(pairs)
+        entries: dict[object, object] = {}
+        for start in range(0, len(pairs), _LARGE_PAIRS):
+            part, began = _to_dict(pairs[start : start + _LARGE_PAIRS]), time.thread_time()
+            entries |= part
+            self._seconds += time.thread_time() - began - len(part) * _SECONDS_PER_KEY
+            if self._seconds > _HASHING_SECONDS:
+                raise ValueError("a map has too many keys whose hashes collide")
+        return _checked(entries, pairs)
 
 
 def _to_key(key: object) -> object:

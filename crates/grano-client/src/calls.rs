@@ -144,7 +144,7 @@ impl Calls {
     pub fn cancel(&self, wait: Id) {
         match self.tables.with_wait(wait, |wait| wait.controls.clone()).flatten() {
             Some(controls) => controls.iter().for_each(|control| control.cancel()),
-            None => self.tables.give_up(wait),
+            None => self.tables.give_up(wait, Error::new(ErrorKind::Cancelled, "the wait was cancelled")),
         }
     }
 }

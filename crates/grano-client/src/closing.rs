@@ -27,6 +27,10 @@ impl Promised {
         self.0.retain(|_, target| target.is_pending());
     }
 
+    pub fn is_any_pending(&self) -> bool {
+        self.0.values().any(Cap::is_pending)
+    }
+
     fn have_all_arrived(&self) -> bool {
         self.0.values().all(|target| !target.is_pending() && target.failure().is_none())
     }

@@ -7,14 +7,14 @@ use grano::internals::Codec;
 use grano::{Any, Data, Ref, Role};
 use grano_vat::turn::{Options, Scope};
 use grano_vat::untyped::{Encode, IntoCap, Raw};
-use grano_vat::{Env, Error, ErrorKind, Payload, Result};
+use grano_vat::{Cap, Env, Error, ErrorKind, Payload, Result};
 
 use crate::calls::Unsent;
 use crate::client::Client;
 use crate::closing::Closing;
 use crate::hosting::{Alive, Foreign, check_roles};
 use crate::reading::Reader;
-use crate::seam::{Body, Command, Id};
+use crate::seam::{Body, Command, Id, error_of};
 use crate::tables::Row;
 
 /// A longer time limit is none.
@@ -45,10 +45,13 @@ impl Client {
                 tables.put(new, Row::Kept(kept));
             }
             Command::Current { wait, kept } => {
-                let kept =
-                    tables.read(kept, |row| if let Row::Kept(it) = row { Some(it.clone()) } else { None })?;
-                self.wait(wait, async move { kept.get().await });
+                let ticket =
+                    tables.read(kept, |row| if let Row::Kept(it) = row { Some(it.clone()) } else { None });
+                let ticket = ticket.map_err(|_| no_longer_kept())?;
+                self.wait(wait, async move { ticket.get().await });
+                tables.with_wait(wait, |wait| wait.kept = Some(kept));
             }
+            Command::Unkeep { kept } => self.unkeep(kept),
             Command::Relayed { wait } => self.wait(wait, self.relays.clone()?.any()),
             Command::Call { wait, target, method, arguments, timeout_ms, start_within_ms } => {
                 let (timeout, start_within) = (duration(timeout_ms)?, duration(start_within_ms)?);
@@ -68,6 +71,9 @@ impl Client {
                 });
             }
             Command::Pipe { new, wait } => name(new, self.calls.pipe(wait)?),
+            Command::Unpiped { new, kind, why, is_lost_forward } => {
+                name(new, Cap::broken(error_of(kind, why, is_lost_forward)))
+            }
             Command::Send { target, method, arguments } => {
                 let cap = tables.cap(target)?;
                 cap.send(message(method, arguments)?)?;
@@ -162,6 +168,18 @@ impl Client {
         Ok(())
     }
 
+    fn unkeep(&self, kept: Id) {
+        drop(self.tables.take(kept, |row| matches!(row, Row::Kept(_))));
+        // Accepted messages may be behind any chain of promises, and must not be lost.
+        let has_messages = self.promised.lock().is_any_pending();
+        for wait in self.tables.waits_for(kept) {
+            match has_messages {
+                true => self.tables.give_up(wait, no_longer_kept()),
+                false => self.tables.finish(wait, Err(no_longer_kept())),
+            }
+        }
+    }
+
     /// Starts a wait for a stream's next items, if that is what `message` asks for. Returns whether it has.
     fn read(&self, wait: Id, source: Id, message: &Payload) -> Result<bool> {
         let mut readers = self.readers.lock();
@@ -212,6 +230,10 @@ impl Client {
         }
         Ok(())
     }
+}
+
+fn no_longer_kept() -> Error {
+    Error::new(ErrorKind::Invalid, "the ticket is no longer kept open")
 }
 
 /// A time that has passed is as good as 0.
