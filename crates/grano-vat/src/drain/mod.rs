@@ -9,31 +9,34 @@
 //! 4. **Commit** the last saves, and send their output.
 //!
 //! When the grace is over, a stop cuts regardless and a move gives up. `intake` keeps the work finite meanwhile,
-//! `blame` says when that may meet a neighbour, `order` says which calls a hold lets in, and `leaving` is what a node does
-//! after its drain. A move waits only briefly for messages that are `unaimed`.
+//! `order` says which calls a hold lets in, and `leaving` is what a node does
+//! after its drain. Before all this, a move waits for `earlier` messages on promises and at facets.
 
 mod awaited;
-mod blame;
 mod counting;
 mod cut;
+mod earlier;
 mod facets;
 mod first_forwards;
+mod foreign;
 mod intake;
 mod known_hosts;
 mod leaving;
 mod losses;
 mod order;
+mod pause;
 mod roll;
 mod senders;
 mod shares;
 mod sparing;
 mod standby;
 mod steps;
-mod unaimed;
 mod unsent;
 
 pub use self::counting::FOR_ARGUMENTS;
 pub(crate) use self::facets::{Fed, Feeds, Unforwarded};
+pub(crate) use self::foreign::CatchUp;
+pub use self::foreign::Leaving;
 pub use self::intake::host_leaving;
 pub(crate) use self::intake::{Intake, tick};
 pub(crate) use self::leaving::Stopping;

@@ -58,7 +58,7 @@ impl Extent {
         self.tenure().is_some_and(|tenure| tenure.has_named_gates())
     }
 
-    /// Whether a neighbour's message of this reach may turn out to be for one of its objects. See `drain::unaimed`.
+    /// Whether a neighbour's message of this reach may turn out to be for one of its objects. See `drain::earlier`.
     pub fn may_be_reached_by(&self, reach: Reach) -> bool {
         match reach {
             Reach::PromisedSend => true,
@@ -103,6 +103,8 @@ pub(crate) struct Scope {
     pub grace: Duration,
     /// Another node is to serve its tenants, so references can follow them.
     pub has_successor: bool,
+    /// Its hold has had its time, and starts nothing while the last turns end.
+    pub is_still: bool,
     /// The number of the last message that was queued before its hold.
     pub held_from: u64,
     /// Its hold has finished what was running, and keeps references that follow waiting only for newcomers and messages
@@ -111,6 +113,8 @@ pub(crate) struct Scope {
     /// A move's hold starts no more one-way messages from other nodes. Its direct senders have finished before it, so
     /// those were on a promise or behind a facet, and there may be no end to them.
     pub is_closed: bool,
+    /// It is waiting for earlier messages on promises or at facets, or has paused. So it ends no loop.
+    pub only_waits: bool,
     /// The tenants that have stayed behind. They take no new one-way messages.
     pub laggards: BTreeSet<Option<PeerId>>,
     /// Those of them that take none even on references that follow.
@@ -124,10 +128,16 @@ pub(crate) struct Scope {
     pub warned: BTreeSet<PeerId>,
     /// Present while all its senders on other nodes are to be shut. See `drain::senders`.
     pub shut_since: Option<Duration>,
-    /// Meanwhile, those who send to its tenants through their neighbours' facets.
+    /// Those who send through its gates or through facets are shut with them, and stay so while any is awaited.
+    pub shuts_feeds: bool,
+    /// Its work has ended, and it has asked the holders of its gates for the last time.
+    pub has_asked_last: bool,
+    /// Those who send to its tenants through their neighbours' facets.
     pub feeds: Vec<ShutFeeds>,
     /// And those who send to its neighbours' objects through its gates.
     pub lanes: ShutFeeds,
+    /// Present from its cut on.
+    pub unspared_senders: Option<Arc<dyn Send + Sync>>,
     /// The tenants for whom a move may yet give up.
     pub obstacles: BTreeSet<Option<PeerId>>,
     /// Those that have been seen to have a loop, or to get work from one. All workers share it.
@@ -146,7 +156,7 @@ impl Scope {
     pub fn ends_loop(&self, tenant: Option<PeerId>) -> bool {
         let mut loopers = self.loopers.lock();
         loopers.insert(tenant);
-        self.step == Step::Hold || self.obstacles.is_subset(&loopers)
+        self.step == Step::Hold || !self.only_waits && self.obstacles.is_subset(&loopers)
     }
 
     /// From then on it refuses what methods send too.

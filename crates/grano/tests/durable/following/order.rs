@@ -28,7 +28,7 @@ async fn a_message_that_a_later_one_to_another_object_has_passed_is_sent_again()
 
 #[tokio::test(start_paused = true)]
 pub(super) async fn a_recipient_does_not_overtake_a_write_that_was_queued_when_he_redeemed() -> Result<()> {
-    // In the second the hold runs out first, so neither may follow.
+    // In the second the hold runs out first, so both calls are interrupted.
     for (stall, expected) in [(2_000, &["alice", "bob"][..]), (30_000, &[])] {
         let it = Ring::start().await?;
         let diary = it.open(&it.alice, "diary").await?;
@@ -47,23 +47,25 @@ pub(super) async fn a_recipient_does_not_overtake_a_write_that_was_queued_when_h
     Ok(())
 }
 
-/// Alice is not waited for, so her write and Bob's redemption both come during the hold.
+/// A stop that is past its grace holds though Alice has not answered, so her write and Bob's redemption both come during the hold.
 #[tokio::test(start_paused = true)]
 pub(super) async fn a_late_redemption_does_not_overtake_a_write_that_is_left_for_the_next_home() -> Result<()>
 {
     let it = Ring::start().await?;
-    let (diary, other) = (it.open(&it.alice, "diary").await?, it.open(&it.bob, "other").await?);
+    let diary = it.open(&it.alice, "diary").await?;
     let reviewer = give(&it.bob, &it.bob.host(Reviewer), &it.alice).await?;
-    let _running = other.never();
-    it.network.mute(it.node(0), &it.alice);
+    let busy = it.node(0).transient_peer().host(crate::drains::Worker::default());
+    busy.oneway().work(60_000, grano::Bytes::new())?;
     let sharing = async {
+        sleep(45 * SECOND).await;
+        it.network.mute(it.node(0), &it.alice);
         sleep(2 * SECOND).await;
         let both = (diary.write("alice", 0), reviewer.review(&diary, 0));
-        Ok(both)
+        sleep(5 * SECOND).await;
+        it.network.heal();
+        both
     };
-    let ((), (written, reviewed)) = tokio::try_join!(it.leave(Change::Move), sharing)?;
-    sleep(SECOND).await;
-    it.network.heal();
+    let (_unfinished, (written, reviewed)) = tokio::join!(it.node(0).shutdown(), sharing);
     written.await?;
     assert!(reviewed.await.is_err());
     assert_eq!(diary.lines().await?, [("alice".into(), 0)]);
