@@ -8,6 +8,8 @@
 
 **Fix.** Whoever makes a gap closes it: a host that refuses a call for a one-way message breaks the session in that step.
 
-**Test.** `no_one_way_forward_starts_behind_one_that_was_refused`.
+The same mistake held for calls. A Fail that reached a session which had just broken was acknowledged, and nobody heard it. So an acknowledgement no longer releases anything. The caller's node sends an ordered Noted, which cannot pass its Break. Waiting for the batch that carries the acknowledgement would not do, since the newest acknowledgement goes on the oldest draft.
 
-**Cost.** None. The session broke a round trip later anyway.
+**Tests.** `no_one_way_forward_starts_behind_one_that_was_refused` and `no_call_starts_behind_a_refusal_that_reached_a_broken_session`.
+
+**Cost.** A small frame for each batch with a refusal. After a loss, held messages wait for its repair.

@@ -92,7 +92,8 @@ fn document(books: Arc<Mutex<Books>>) -> Box<dyn Servant> {
         let Some((_, &[number, mood, ..])) = payload.split_call() else { return };
         if mood == BAD {
             books.lock().refused.insert(number, None);
-            return responder.reply(Err(Error::overloaded("no room for this line")));
+            let kind = if number % 2 == 0 { ErrorKind::Overloaded } else { ErrorKind::Invalid };
+            return responder.reply(Err(Error::new(kind, "this line is refused")));
         }
         books.lock().note_start(number);
         if mood == PANIC {

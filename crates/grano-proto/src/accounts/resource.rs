@@ -28,6 +28,8 @@ pub enum Resource {
     /// The gates that the two sides of a link hold of each other, in bytes.
     LinkGates,
     InboxBytes,
+    /// Messages that have been granted a place in its inbox, and have yet to arrive.
+    GrantedBytes,
     WaitingBytes,
     /// Large replies that have yet to leave.
     ReplyBytes,
@@ -98,6 +100,7 @@ impl Resource {
             LinkRows,
             LinkGates,
             InboxBytes,
+            GrantedBytes,
             WaitingBytes,
             ReplyBytes,
             RunningBytes,
@@ -123,7 +126,7 @@ impl Resource {
             RunningMethods => (Kind::Calls, 704),
             LinkRows => (Kind::Calls, 1),
             LinkGates => (Kind::Gates, 1),
-            InboxBytes | RunningBytes | LinkBytes => (Kind::Messages, 1),
+            InboxBytes | GrantedBytes | RunningBytes | LinkBytes => (Kind::Messages, 1),
             WaitingBytes => (Kind::Waiting, 1),
             LinkOutput => (Kind::Output, 1),
             ReplyBytes => (Kind::Replies, 1),
@@ -144,7 +147,7 @@ impl Resource {
             Sessions => (quotas.sessions, "sessions"),
             Certificates => (quotas.certificates, "certificates"),
             RunningMethods => (quotas.running_methods, "running methods"),
-            InboxBytes => (quotas.inbox_bytes, "bytes of messages waiting for it"),
+            InboxBytes | GrantedBytes => (quotas.inbox_bytes, "bytes of messages waiting for it"),
             WaitingBytes => (quotas.waiting_bytes, "bytes waiting for credit"),
             RunningBytes => (usize::MAX, "running methods"),
             Imports => (usize::MAX, "imports"),

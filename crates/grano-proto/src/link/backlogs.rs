@@ -19,6 +19,10 @@ impl Backlogs {
         self.0.len()
     }
 
+    pub fn waiting(&self, lane: Lane) -> usize {
+        self.0.get(&lane).map_or(0, |backlog| backlog.waiting)
+    }
+
     /// `assumed` is the part of the change that the sender has counted by itself. Returns what it is to be told.
     pub fn change(&mut self, lane: Lane, change: isize, assumed: usize) -> Option<i64> {
         let backlog = self.0.entry(lane).or_default();

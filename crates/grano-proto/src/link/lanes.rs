@@ -25,6 +25,7 @@ pub fn is_large<C>(payload: &Payload<C>) -> bool {
 
 pub fn can_start<H: Host>(queue: &Queue<H>, upload_window: usize) -> bool {
     queue.uploading.is_none()
+        && !queue.awaits_space
         && queue.waiters.front().is_some_and(|(_, waiter)| match waiter {
             Waiter::Message { message, .. } if is_large(&message.payload) => queue.backlog < upload_window,
             Waiter::Message { .. } => queue.backlog < WINDOW,
@@ -103,6 +104,8 @@ pub struct Queue<H: Host> {
     pub uploading: Option<u64>,
     /// It is in its session's rotation.
     pub has_turn: bool,
+    /// Its first message has asked for space.
+    pub awaits_space: bool,
 }
 
 impl<H: Host> Default for Queue<H> {
@@ -114,6 +117,7 @@ impl<H: Host> Default for Queue<H> {
             backlog: 0,
             uploading: None,
             has_turn: false,
+            awaits_space: false,
         }
     }
 }

@@ -1,18 +1,32 @@
-//! The calls that were refused on a working reference, until their sender has heard so.
+//! The calls that were refused on a working reference, until their sender has noted that.
 //!
-//! A break could swallow such a refusal. If a later message had run by then, its sender could not see the gap.
+//! A break could swallow such a refusal. If a later message had run by then, its sender could not see the gap. An
+//! acknowledgement does not rule that out: it is in every batch, and so can come before her Break.
 
 use std::collections::{BTreeSet, VecDeque};
 
+use grano_wire::Time;
+
 use crate::link::lines::Line;
 use crate::session::Parties;
+
+/// About what a refusal takes in both tables.
+const ROW_BYTES: usize = 80;
+
+struct Refusal {
+    /// The one that tells of it.
+    batch: u64,
+    parties: Parties,
+    number: u64,
+    at: Time,
+}
 
 #[derive(Default)]
 pub struct Refusals {
     /// By the calls' numbers.
     unheard: BTreeSet<(Parties, u64)>,
-    /// The same, in the order of the batches that tell of them.
-    batches: VecDeque<(u64, Parties, u64)>,
+    /// The same, oldest first.
+    batches: VecDeque<Refusal>,
     /// Those whose first item is a barrier that waits for one of these.
     pub waiting_lines: BTreeSet<Line>,
 }
@@ -22,9 +36,14 @@ impl Refusals {
         self.batches.is_empty()
     }
 
-    pub fn add(&mut self, batch: u64, parties: Parties, number: u64) {
-        if !self.batches.back().is_some_and(|last| (last.0, last.1) == (batch, parties) && last.2 <= number) {
-            self.batches.push_back((batch, parties, number));
+    pub fn bytes(&self) -> usize {
+        self.batches.len() * ROW_BYTES
+    }
+
+    pub fn add(&mut self, batch: u64, parties: Parties, number: u64, at: Time) {
+        let covers = |last: &Refusal| (last.batch, last.parties) == (batch, parties) && last.number <= number;
+        if !self.batches.back().is_some_and(covers) {
+            self.batches.push_back(Refusal { batch, parties, number, at });
             self.unheard.insert((parties, number));
         }
     }
@@ -35,13 +54,35 @@ impl Refusals {
         !self.is_empty() && self.unheard.range((parties, 0)..(parties, number)).next().is_some()
     }
 
-    /// Forgets those in the batches up to this one. Returns whether there were any.
+    /// The batch of the oldest, and when that was made.
+    pub fn oldest(&self) -> Option<(u64, Time)> {
+        self.batches.front().map(|it| (it.batch, it.at))
+    }
+
+    /// Forgets the oldest, if it is in a batch up to this one. Returns whose it was.
+    pub fn forget_one(&mut self, through: u64) -> Option<Parties> {
+        let Refusal { parties, number, .. } = self.batches.pop_front_if(|first| first.batch <= through)?;
+        self.unheard.remove(&(parties, number));
+        Some(parties)
+    }
+}
+
+/// The other side's refusals of our calls.
+#[derive(Default)]
+pub struct Noting {
+    /// The latest batch that has had one.
+    latest: u64,
+    told: u64,
+}
+
+impl Noting {
+    pub fn add(&mut self, batch: u64) {
+        self.latest = self.latest.max(batch);
+    }
+
+    /// Whether to say Noted, now that the batches up to this one have been taken in.
     #[inline]
-    pub fn acknowledge(&mut self, through: u64) -> bool {
-        let before = self.batches.len();
-        while let Some((_, parties, number)) = self.batches.pop_front_if(|first| first.0 <= through) {
-            self.unheard.remove(&(parties, number));
-        }
-        self.batches.len() < before
+    pub fn take_due(&mut self, through: u64) -> bool {
+        self.latest > self.told && std::mem::replace(&mut self.told, through) < through
     }
 }

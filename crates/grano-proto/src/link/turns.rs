@@ -103,6 +103,12 @@ impl<H: Host> Lanes<H> {
         self.queues.get_mut(lane)?.pop().inspect(|_| self.waiters -= 1)
     }
 
+    /// For one that has just been popped.
+    pub fn put_back(&mut self, lane: Lane, number: u64, waiter: Waiter<H>) {
+        self.waiters += 1;
+        self.queues.get_mut(lane).expect("it has kept its queue").waiters.push_front((number, waiter));
+    }
+
     /// The first waiter, if that can start. [`Self::review`] must follow.
     pub fn pop_if_able(&mut self, lane: Lane) -> Option<Waiter<H>> {
         can_start(self.queues.get(lane)?, self.upload_window).then(|| self.pop(lane))?

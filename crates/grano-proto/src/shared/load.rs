@@ -11,6 +11,8 @@ pub struct Load {
     /// What the links' ticks have added up since the node last looked.
     messages: AtomicU64,
     is_refusing: AtomicBool,
+    /// The space that has been lent to its links.
+    lent: AtomicUsize,
 }
 
 /// What waits for a node whose links have run out of credit, there or at its senders.
@@ -36,6 +38,17 @@ impl Load {
 
     pub fn set_full(&self, is_full: bool) {
         self.is_full.store(is_full, Relaxed);
+    }
+
+    /// Returns how much of what is `wanted` a link gets. It leaves most of what is free in the `pool` to others.
+    pub fn borrow_space(&self, wanted: usize, pool: usize) -> usize {
+        let bytes = wanted.min(pool.saturating_sub(self.lent.load(Relaxed)) / 4);
+        self.lent.fetch_add(bytes, Relaxed);
+        bytes
+    }
+
+    pub fn repay_space(&self, bytes: usize) {
+        self.lent.fetch_sub(bytes, Relaxed);
     }
 
     pub fn add(&self, demand: Demand) {

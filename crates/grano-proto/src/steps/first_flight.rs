@@ -151,10 +151,9 @@ impl<H: Host> Link<H> {
         true
     }
 
-    /// The host takes an acknowledgement to mean that a refusal has been heard, and then starts later messages.
-    /// For one that is still kept back, that could leave a gap which its caller never learns of.
-    #[inline]
-    pub(crate) fn break_before_acknowledging_doubts(&mut self) {
+    /// Once a refusal has been noted, its host starts later messages. For one that is still kept back, that could leave
+    /// a gap which its caller never learns of.
+    pub(crate) fn break_before_noting_doubts(&mut self) {
         let Some(flight) = &self.meeting.flight else { return };
         let is_hidden = |(error, batch): &(Error, u64)| error.is_refusal() && *batch <= self.arrivals.through;
         let is_open =

@@ -55,6 +55,7 @@ impl<H: Host> Link<H> {
         let unknown = Import { session, export: ExportId::ROOT, object: ObjectId::ROOT };
         let message = message.take().ok_or(None)?;
         let (from, stake, message) = (message.from, message.duty.stake, self.number(s, unknown, message));
+        self.space.take(message.payload.cost());
         let last = self.write_call(
             s,
             &message,

@@ -84,6 +84,7 @@ impl<H: Host> Link<H> {
             (Resource::Promises, session.promises as usize),
             (Resource::Crossings, session.crossings as usize),
             (Resource::Questions, session.questions as usize),
+            (Resource::GrantedBytes, session.reserved),
             (Resource::WaitingBytes, session.waiting),
             (Resource::ReplyBytes, session.unsent_replies),
             (Resource::Certificates, certificates),

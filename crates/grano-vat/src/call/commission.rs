@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use grano_proto::rules::{Rule, mark};
 use grano_proto::{Mandate, Unstarted};
-use grano_wire::PartyId;
+use grano_wire::{Error, PartyId};
 use parking_lot::Mutex;
 
 use crate::cap::Session;
@@ -67,13 +67,13 @@ impl Commission {
         }
     }
 
-    /// Her later forwards wait until she knows of it. Calls that are on their way are refused too.
-    pub fn note_refusal(self: &Arc<Self>, by: Refuser) {
-        let Some(question) = self.question else { return };
+    /// Her later forwards wait until she knows of it. Calls that are on their way may be refused too.
+    pub fn note_failure(self: &Arc<Self>, error: &Error, by: Refuser) {
+        let Some(question) = self.question.filter(|_| error.is_refusal()) else { return };
         mark("a forward was refused");
         let is_held = Rule::ForwardAwaitsRefusal.holds();
-        let (this, unheard) =
-            (self.clone(), is_held.then(|| self.mandate.note_refusal(matches!(by, Refuser::Link))));
+        let (this, is_unsent, now) = (self.clone(), matches!(by, Refuser::Link), self.session.vat.now());
+        let unheard = is_held.then(|| self.mandate.note_refusal(error.kind(), is_unsent, now));
         let hear = async move {
             let Session { vat, id, .. } = &*this.session;
             this.until(|| !is_held || !vat.lock().awaits_hearing(*id, this.party, question)).await;

@@ -90,3 +90,18 @@ fn no_one_way_forward_starts_behind_one_that_was_refused() {
     lose_batches(&mut net, THIRD, &bystander);
     assert_eq!(*document.0.lock().unwrap(), 1);
 }
+
+#[test]
+fn no_call_starts_behind_a_refusal_that_reached_a_broken_session() {
+    let (mut net, document) = (Net::new(), Full::default());
+    let [alice, carol] = [GATEWAY, HOST].map(|node| net.peer(node));
+    let bystander = net.ask(GATEWAY, HOST, "new");
+    let target = give(&mut net, (HOST, &carol), document.clone(), &alice);
+
+    let _replies = Vec::from_iter(METHODS.iter().map(|name| target.call(Payload::call(name))));
+    carry(&mut net, GATEWAY, HOST);
+    alice.vat().remove_peer(&alice);
+    carry(&mut net, HOST, GATEWAY);
+    lose_batches(&mut net, GATEWAY, &bystander);
+    assert_eq!(*document.0.lock().unwrap(), 0);
+}

@@ -83,6 +83,7 @@ fn a_release_leaves_on_a_link_that_always_has_more_to_send() {
     let held = host.heard.exports[0];
     host.call(Target::Export(held.export), After::Nothing, &Payload::call("note").bytes, &[own(2)]);
     host.send(&node);
+    host.give_space(&node);
     let fill = || (0..2).for_each(|_| busy.send(Payload::of_bytes(vec![0; 31 << 10])).unwrap());
     fill();
     for _ in 0..10 {

@@ -29,6 +29,7 @@ fn a_share_waits_for_a_write_that_has_yet_to_leave_on_a_busier_link() {
     let node = default_node();
     let ((mut carol, document), (mut bob, inbox)) =
         (meet_with(&node, 0, own(1)), meet_with(&node, 20, own(1)));
+    carol.give_space(&node);
     (0..10).for_each(|_| document.send(Payload::call("read")).unwrap());
     document.send(Payload::of_bytes(vec![0; 1 << 20])).unwrap();
     inbox.send(Payload { caps: vec![document], ..Payload::call("accept") }).unwrap();

@@ -189,6 +189,7 @@ pub enum Step<'a> {
     Pace(Session, Option<Own>, Option<(u32, u32, bool)>),
     Waiting(Session, Option<Own>, u32),
     Admit(u8, u8, bool),
+    /// Or any frame about space, or a Noted.
     Queued(u32, bool),
     Slow(Session, Option<u8>),
     Flush(Session),
@@ -690,7 +691,18 @@ impl Play<'_> {
                     admission: Admission { limit, reserve: reserve.into(), is_behind: is_full, is_full },
                 }
             }
-            Step::Queued(messages, is_refusing) => Frame::Queued { queued: Queued { messages, is_refusing } },
+            Step::Queued(messages, is_refusing) => {
+                let (number, bytes) = (side.stranger.number, messages >> (messages % 29));
+                match messages % 7 {
+                    0 => Frame::Space { bytes, loan: bytes / 2 },
+                    1 => Frame::Spare { bytes },
+                    2 => Frame::Want { session: FIRST, object: ObjectId::ROOT, number, bytes },
+                    3 => Frame::Granted { number: u64::from(bytes % 8), is_reserved: is_refusing },
+                    4 => Frame::Unwant { number },
+                    5 => Frame::Noted { through: bytes.into() },
+                    _ => Frame::Queued { queued: Queued { messages, is_refusing } },
+                }
+            }
             Step::Slow(session, messages) => Frame::Slow {
                 session: session.pair(),
                 quota: messages.map(|it| Quota { messages: it.into(), reserve: u32::from(it) / 2 }),

@@ -179,11 +179,14 @@ async fn no_forwarded_call_starts_after_a_stop_has_failed_it() {
 
 #[tokio::test(start_paused = true)]
 async fn no_forward_passes_a_refusal_that_its_caller_never_hears_of() {
-    for placing in PLACINGS.into_iter().filter(|it| it[0] != 3) {
+    for (placing, fits) in
+        PLACINGS.into_iter().filter(|it| it[0] != 3).flat_map(|it| [(it, true), (it, false)])
+    {
         let stage = Stage::new(placing).await;
         let _polls = stage.fill().await;
         stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
-        let (first, second) = (stage.hers.watch(9u32), stage.hers.append(1u32));
+        let first = if fits { stage.hers.watch(9u32) } else { stage.hers.print() };
+        let second = stage.hers.append(1u32);
         stage.hers.oneway().append(2u32).unwrap();
         sleep(SECOND).await;
         stage.his.append(10u32).await.unwrap();
@@ -206,7 +209,7 @@ async fn forwards_behind_a_refusal_go_on_in_order_once_it_is_heard() {
         let last = async { give(&stage.alice, &stage.hers, &recipient).await?.append(3u32).await };
         let outage = async {
             sleep(3 * SECOND).await;
-            assert!(!fits || stage.lines().is_empty(), "{placing:?}");
+            assert!(stage.lines().is_empty(), "{placing:?}");
             stage.network.heal();
         };
         tokio::join!(last, outage).0.unwrap();
@@ -235,7 +238,7 @@ async fn nobody_waits_for_a_silent_caller_to_hear_that_her_call_was_refused() {
         if placing[0] != 3 {
             sleep(SECOND / 2).await;
             timeout(SECOND / 2, stage.his.append(10u32)).await.expect("he waits for her").unwrap();
-            assert_eq!(stage.lines(), if fits { vec![10] } else { vec![1, 10] }, "{placing:?}");
+            assert_eq!(stage.lines(), [10], "{placing:?}");
         }
         stage.network.heal();
         let kind = if fits { ErrorKind::Overloaded } else { ErrorKind::Invalid };
