@@ -63,9 +63,10 @@ impl<H: Host> Link<H> {
             return Ok(());
         }
         mark("a message waited for its link's credit");
-        let is_greedy =
-            outlet.is_greedy(&mut session.usage, session.waiters, self.node.config.quotas.queue_delay);
-        if is_greedy && may_refuse {
+        let (delay, now) = (self.node.config.quotas.queue_delay, self.last_tick);
+        let is_greedy = outlet.is_greedy(&mut session.usage, session.waiters, delay);
+        let swell = session.note_total(now);
+        if is_greedy && may_refuse && swell.confirms_overload(delay, now) {
             outlet.note_refusal(&mut session.usage);
             return Err(not_keeping_up());
         }

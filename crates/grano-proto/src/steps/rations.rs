@@ -41,6 +41,7 @@ impl<H: Host> Link<H> {
         is_first_use: bool,
     ) -> Result<()> {
         let Some(key) = self.allowance_key(lane) else { return Ok(()) };
+        self.sessions[lane.session].note_total(self.last_tick);
         let session = &self.sessions[lane.session];
         let is_gift = |cap| matches!(self.host.describe(cap, &session.shared), Described::Import { import: it, .. } if it.session != key.0);
         let (allowance, _) = self.allowances.get_mut(&key).expect("just found");
@@ -66,7 +67,9 @@ impl<H: Host> Link<H> {
         self.host.has_room(&self.sessions[s].shared);
         let Some(mut ration) = ration else { return drop(self.allowances.remove(&key)) };
         let is_after_outage = self.log.pace.rounds.is_after_outage();
-        ration.is_firm &= !is_after_outage;
+        let (swell, delay) =
+            (self.sessions[s].note_total(self.last_tick), self.node.config.quotas.queue_delay);
+        ration.is_firm = ration.is_firm && !is_after_outage && swell.confirms_overload(delay, self.last_tick);
         if let Some((allowance, end)) = self.allowances.get_mut(&key) {
             allowance.renew(ration);
             *end = until;

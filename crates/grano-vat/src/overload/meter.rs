@@ -166,7 +166,7 @@ impl Meter {
         self.standing >= Standing::Firm
     }
 
-    fn backlog(&self) -> u64 {
+    pub fn backlog(&self) -> u64 {
         u64::from(self.waiting) + u64::from(self.unsent.0)
     }
 

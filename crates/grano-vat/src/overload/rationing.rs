@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use grano_proto::{Allowance, Claim, Duty, PeerId, Reason, Room, SessionId};
-use grano_wire::{ObjectId, Ration, Result, Unsent};
+use grano_proto::{Allowance, Claim, Duty, PeerId, Reason, Room, SessionId, Swell};
+use grano_wire::{ObjectId, Ration, Result, Time, Unsent};
 
 use crate::mailbox::{Backlogs, Delivery, Line, Sender, Source};
 use crate::overload::fullness::{Fullness, Reading};
@@ -16,11 +16,21 @@ use crate::vat::{State, Tables, Vat};
 pub(crate) struct Review {
     pub node: Reading,
     words: BTreeMap<(SessionId, Option<ObjectId>), Option<Ration>>,
+    /// How many messages each sender on this node has waiting at each peer, and whether she is found to overload it.
+    local: BTreeMap<(PeerId, Option<PeerId>), (usize, bool)>,
 }
+
+/// The totals of this node's own senders, in the same order.
+#[derive(Default)]
+pub(crate) struct Swells(BTreeMap<(PeerId, Option<PeerId>), Swell>);
 
 impl Review {
     /// Adds another worker's, apart from its count of starts.
-    pub fn add(&mut self, Review { node, words }: Review) {
+    pub fn add(&mut self, Review { node, words, local }: Review) {
+        for (parties, (waiting, is_firm)) in local {
+            let sum = self.local.entry(parties).or_default();
+            *sum = (sum.0 + waiting, sum.1 || is_firm);
+        }
         self.node.backlog += node.backlog;
         self.node.flood += node.flood;
         self.node.has_moved |= node.has_moved;
@@ -50,7 +60,15 @@ pub(crate) fn review(vat: &Vat, tables: &mut Tables, peers: &[PeerId]) -> Review
         if let Some(tenant) = tenant.as_mut().filter(|it| !it.mailbox.backlogs.lines.is_empty()) {
             // The ledger sizes its own messages, and must never be refused.
             let queue_delay = if tables.own_peer == Some(peer) { Duration::MAX } else { queue_delay };
-            tenant.mailbox.backlogs.review(tables.awake, queue_delay, &fullness, &mut review);
+            let has_grown =
+                |sender| vat.swells.lock().0.get(&(peer, sender)).is_some_and(|it| it.has_grown(queue_delay));
+            tenant.mailbox.backlogs.review(
+                (peer, has_grown),
+                tables.awake,
+                queue_delay,
+                &fullness,
+                &mut review,
+            );
         }
     }
     review
@@ -63,8 +81,24 @@ pub(crate) fn conclude(vat: &Vat, state: &mut State, mut review: Review) {
     fullness.note(&review.node, state.host.last_seen, vat.config.quotas.queue_delay);
     state.set_full(fullness.is_full());
     drop(fullness);
+    vat.swells.lock().note(&review, state.host.last_seen, vat.config.quotas.queue_delay);
     for ((session, object), ration) in review.words {
         state.give_ration(session, object, ration);
+    }
+}
+
+impl Swells {
+    fn note(&mut self, review: &Review, now: Time, queue_delay: Duration) {
+        for (&parties, &(waiting, is_firm)) in &review.local {
+            let swell = self.0.entry(parties).or_default();
+            swell.note(waiting, now);
+            if is_firm {
+                swell.confirms_overload(queue_delay, now);
+            }
+        }
+        if !review.local.is_empty() {
+            self.0.retain(|_, swell| !swell.is_forgotten(now));
+        }
     }
 }
 
@@ -78,7 +112,15 @@ impl Line {
 }
 
 impl Backlogs {
-    fn review(&mut self, now: Duration, queue_delay: Duration, node: &Fullness, review: &mut Review) {
+    /// `has_grown` says that of the total of a sender on this node.
+    fn review(
+        &mut self,
+        (peer, has_grown): (PeerId, impl Fn(Option<PeerId>) -> bool),
+        now: Duration,
+        queue_delay: Duration,
+        node: &Fullness,
+        review: &mut Review,
+    ) {
         let mut crowds = BTreeMap::from([(None, Crowd::at_peer(node))]);
         for (names, meter) in self.lines.values_mut().flat_map(Line::meters) {
             let object = names.map(|(_, object)| object);
@@ -94,11 +136,18 @@ impl Backlogs {
             let shares = line.head_starts;
             for (names, meter) in line.meters() {
                 let (name, object) = names.unzip();
-                let ration = match meter.review(&crowds[&object], shares, now, queue_delay) {
+                if let &Sender::Local(sender) = sender {
+                    review.local.entry((peer, sender)).or_default().0 += meter.backlog() as usize;
+                }
+                let mut ration = match meter.review(&crowds[&object], shares, now, queue_delay) {
                     Word::Nothing => continue,
                     Word::Ration(ration) => Some(ration),
                     Word::CaughtUp => None,
                 };
+                if let (&Sender::Local(sender), Some(ration)) = (sender, &mut ration) {
+                    review.local.entry((peer, sender)).or_default().1 |= ration.is_firm;
+                    ration.is_firm = ration.is_firm && has_grown(sender);
+                }
                 match (sender, &mut meter.allowance, ration) {
                     (Sender::Remote(session), ..) => review.tell(*session, name, ration),
                     (_, Some(allowance), Some(ration)) => allowance.renew(ration),

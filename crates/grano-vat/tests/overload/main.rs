@@ -4,6 +4,7 @@
 #[path = "../short_steps/doc.rs"]
 mod doc;
 mod far;
+mod fixed;
 mod gaps;
 mod guests;
 mod heartbeats;
