@@ -215,14 +215,27 @@ async fn forwards_behind_a_refusal_go_on_in_order_once_it_is_heard() {
         tokio::join!(last, outage).0.unwrap();
         let kind = if fits { ErrorKind::Overloaded } else { ErrorKind::Invalid };
         assert_eq!(first.await.unwrap_err().kind(), kind);
-        // Behind an overload, it is refused too if it was already on its way.
+        // If it was already on its way, it is refused too: behind an overload, or since the recipient waits behind it.
         match second.await {
             Ok(()) => assert_eq!(stage.lines(), [1, 2, 3], "{placing:?}"),
             Err(why) => {
-                assert!(fits, "{placing:?}");
                 assert_eq!((why.kind(), stage.lines()), (ErrorKind::Overloaded, vec![2, 3]), "{placing:?}")
             }
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_behind_an_invalid_one_only_waits_if_it_holds_nobody_up() {
+    for placing in PLACINGS {
+        let stage = Stage::new(placing).await;
+        stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
+        let (first, second) = (stage.hers.print(), stage.hers.append(1u32));
+        sleep(3 * SECOND).await;
+        assert!(stage.lines().is_empty(), "{placing:?}");
+        stage.network.heal();
+        let results = (first.await.unwrap_err().kind(), second.await);
+        assert_eq!(results, (ErrorKind::Invalid, Ok(())), "{placing:?}");
     }
 }
 
