@@ -4,6 +4,8 @@ use std::cell::Cell;
 #[cfg(target_os = "linux")]
 use std::sync::{Arc, LazyLock};
 
+#[cfg(target_os = "linux")]
+use futures_util::FutureExt;
 use grano_vat::Instant;
 #[cfg(target_os = "linux")]
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -34,7 +36,8 @@ impl Patience {
     /// Bounds the wait for a call's answer.
     #[cfg(target_os = "linux")]
     pub fn bound_call(self, call: Arc<grano_vat::Control>) {
-        let Some(end) = self.0 else { return };
+        // Callers who are refused at once can ask again faster than one thread could end their tasks.
+        let Some(end) = self.0.filter(|_| call.finished().now_or_never().is_none()) else { return };
         timers().spawn(async move {
             if tokio::time::timeout_at(end.into(), call.finished()).await.is_err() {
                 call.give_up();
@@ -74,8 +77,12 @@ pub(crate) fn timers() -> Handle {
         builder.worker_threads(1).thread_name("grano-deadlines").enable_time();
         builder.build().expect("a thread for timers can start")
     });
-    // Tokio does not say whether a test has paused its clock, which then only that runtime can follow.
+    if is_clock_real() { TIMERS.handle().clone() } else { Handle::current() }
+}
+
+/// Tokio does not say whether a test has paused its clock, which then only that runtime can follow.
+#[cfg(target_os = "linux")]
+pub(crate) fn is_clock_real() -> bool {
     let (before, callers, after) = (Instant::now(), now(), Instant::now());
-    let is_real = (before..=after).contains(&callers);
-    if is_real { TIMERS.handle().clone() } else { Handle::current() }
+    (before..=after).contains(&callers)
 }

@@ -22,6 +22,8 @@ pub enum Resource {
     WatchedSets,
     /// Sets of gates that were made for references going out through its membranes.
     GateSets,
+    /// The state of the streams that it has sent, in bytes.
+    StreamBytes,
     RunningMethods,
     /// A link's names and spent certificates, in bytes.
     LinkRows,
@@ -96,6 +98,7 @@ impl Resource {
             Watches,
             WatchedSets,
             GateSets,
+            StreamBytes,
             RunningMethods,
             LinkRows,
             LinkGates,
@@ -120,6 +123,7 @@ impl Resource {
             Watches => (Kind::References, 48),
             WatchedSets => (Kind::References, 1536),
             GateSets => (Kind::References, 640),
+            StreamBytes => (Kind::References, 1),
             Questions | Answers => (Kind::Calls, 256),
             Sessions => (Kind::Calls, 448),
             Promises => (Kind::Calls, 640),
@@ -150,6 +154,7 @@ impl Resource {
             InboxBytes | GrantedBytes => (quotas.inbox_bytes, "bytes of messages waiting for it"),
             WaitingBytes => (quotas.waiting_bytes, "bytes waiting for credit"),
             RunningBytes => (usize::MAX, "running methods"),
+            StreamBytes => (usize::MAX, "streams"),
             Imports => (usize::MAX, "imports"),
             Watches | WatchedSets => (usize::MAX, "watchers"),
             Crossings | GateSets => (usize::MAX, "references that cross a membrane"),

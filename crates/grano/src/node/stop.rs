@@ -79,10 +79,11 @@ impl Node {
             port.leave().await;
         }
         let running = self.0.clone();
-        let stopped = tokio::task::spawn_blocking(move || match &running.transport {
-            Transport::Sockets(driver) => driver.shutdown(),
-            Transport::Memory(port) => port.shutdown(),
-        });
+        let stopped =
+            crate::threads::spawn_own(&tokio::runtime::Handle::current(), move || match &running.transport {
+                Transport::Sockets(driver) => driver.shutdown(),
+                Transport::Memory(port) => port.shutdown(),
+            });
         if let Err(error) = stopped.await {
             tracing::warn!(%error, "the node did not stop cleanly");
         }

@@ -6,6 +6,7 @@ mod charges;
 mod heap;
 mod large_values;
 mod listings;
+mod paused_streams;
 mod pending_promises;
 mod saved_objects;
 mod scans;

@@ -2,12 +2,12 @@
 //!
 //! That none makes the others wait is tested on counted rows, in `grano-vat`'s `short_steps`.
 
+mod blocked_threads;
 mod dead_nodes;
 mod full_tables;
 mod large_replies;
 mod many_shares;
 mod slow_paths;
-#[expect(dead_code)]
 #[path = "../cases/support.rs"]
 mod support;
 mod timed_out_calls;

@@ -90,6 +90,7 @@ pub(in crate::durable) struct Tenant {
     pub moves: u64,
     peer: Weak<grano_vat::Peer>,
     pub secret: SecretKey,
+    turns: crate::threads::Turns,
 }
 
 impl Tenant {
@@ -120,6 +121,15 @@ impl Tenant {
 
     pub fn services(&self) -> &Services {
         &self.group.services
+    }
+
+    /// [`Services::blocking`], for work that this tenant's callers can ask for without limit.
+    pub async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let panicked = |_| Error::failed("a task of the node's has panicked");
+        self.turns.run(&self.services().runtime, work).await.map_err(panicked)?
     }
 
     pub async fn serving(&self) -> Result<Arc<LeaderTerm>> {
@@ -321,6 +331,7 @@ impl Group {
             space: Space::of(&raw.key()),
             group: self.clone(),
             unrestorable: Slots::default(),
+            turns: Default::default(),
             moves: arrival.moves,
             peer: Arc::downgrade(&raw),
             secret: key,

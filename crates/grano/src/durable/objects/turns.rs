@@ -72,7 +72,7 @@ pub(in crate::durable) async fn bring_in(
     name: ObjectName,
 ) -> Result<Resident> {
     let (tenant, term) = (outbox.tenant.clone(), outbox.term.clone());
-    let (batches, host) = match tenant.services().blocking(move || load(outbox, name)).await? {
+    let (batches, host) = match tenant.blocking(move || load(outbox, name)).await? {
         Fetched::Hosted(resident) => return Ok(resident),
         Fetched::Migrated(batches, host) => (batches, host),
     };
