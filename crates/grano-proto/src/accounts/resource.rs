@@ -35,6 +35,8 @@ pub enum Resource {
     WaitingBytes,
     /// Large replies that have yet to leave.
     ReplyBytes,
+    /// Large replies to its own calls that have been granted a place, or that the runtime has yet to work through.
+    ComingBytes,
     /// The arguments and state of its running methods.
     RunningBytes,
     /// A link's unacknowledged output.
@@ -106,6 +108,7 @@ impl Resource {
             GrantedBytes,
             WaitingBytes,
             ReplyBytes,
+            ComingBytes,
             RunningBytes,
             LinkOutput,
             LinkBytes,
@@ -130,7 +133,7 @@ impl Resource {
             RunningMethods => (Kind::Calls, 704),
             LinkRows => (Kind::Calls, 1),
             LinkGates => (Kind::Gates, 1),
-            InboxBytes | GrantedBytes | RunningBytes | LinkBytes => (Kind::Messages, 1),
+            InboxBytes | GrantedBytes | ComingBytes | RunningBytes | LinkBytes => (Kind::Messages, 1),
             WaitingBytes => (Kind::Waiting, 1),
             LinkOutput => (Kind::Output, 1),
             ReplyBytes => (Kind::Replies, 1),
@@ -158,7 +161,7 @@ impl Resource {
             Imports => (usize::MAX, "imports"),
             Watches | WatchedSets => (usize::MAX, "watchers"),
             Crossings | GateSets => (usize::MAX, "references that cross a membrane"),
-            ReplyBytes => (usize::MAX, "replies"),
+            ReplyBytes | ComingBytes => (usize::MAX, "replies"),
             Promises => (usize::MAX, "references that have yet to resolve"),
             Answers => (usize::MAX, "calls to answer"),
             LinkGates => (usize::MAX, "other nodes' gates"),

@@ -45,7 +45,9 @@ pub struct Download {
 pub struct Uploads<H: Host> {
     /// The merely large, and the huge, by a serial number.
     waiting: [Sorted<u64, Upload<H>>; 2],
-    /// The same ones, by session.
+    /// Replies that have asked for space.
+    asking: Sorted<u64, Upload<H>>,
+    /// All those, by session.
     of_sessions: SortedSet<(SessionSlot, u64)>,
     serial: u64,
     /// Boxed, since most links never have one.
@@ -60,8 +62,18 @@ pub struct Uploads<H: Host> {
 
 impl<H: Host> Default for Uploads<H> {
     fn default() -> Self {
-        let (waiting, of_sessions, sending, is_kept, receiving) = Default::default();
-        Uploads { waiting, of_sessions, serial: 0, sending, is_kept, last: 0, is_due: false, receiving }
+        let (waiting, asking, of_sessions, sending, is_kept, receiving) = Default::default();
+        Uploads {
+            waiting,
+            asking,
+            of_sessions,
+            serial: 0,
+            sending,
+            is_kept,
+            last: 0,
+            is_due: false,
+            receiving,
+        }
     }
 }
 
@@ -86,10 +98,20 @@ impl<H: Host> Uploads<H> {
         }
     }
 
-    pub fn push(&mut self, upload: Upload<H>) {
+    /// It does not begin until [`Self::let_go`] is called with the result.
+    pub fn push(&mut self, upload: Upload<H>) -> u64 {
         self.serial += 1;
         self.of_sessions.insert((upload.lane.session, self.serial));
-        self.waiting[usize::from(upload.payload().bytes.len() > HUGE)].insert(self.serial, upload);
+        self.asking.insert(self.serial, upload);
+        self.serial
+    }
+
+    /// Returns its cost.
+    pub fn let_go(&mut self, serial: u64) -> usize {
+        let upload = self.asking.remove(&serial).expect("it has been pushed");
+        let cost = upload.payload().cost();
+        self.waiting[usize::from(upload.payload().bytes.len() > HUGE)].insert(serial, upload);
+        cost
     }
 
     /// The upload whose turn it is, with its index. If it is not finished, [`Self::put_back`] must follow.
@@ -122,7 +144,8 @@ impl<H: Host> Uploads<H> {
         begun.or_else(|| {
             let (_, serial) =
                 self.of_sessions.extract_if((session, 0)..=(session, u64::MAX), |_| true).next()?;
-            self.waiting.iter_mut().find_map(|waiting| waiting.remove(&serial)).map(|upload| (None, upload))
+            let mut all = self.waiting.iter_mut().chain([&mut self.asking]);
+            all.find_map(|waiting| waiting.remove(&serial)).map(|upload| (None, upload))
         })
     }
 }

@@ -13,3 +13,4 @@ mod scans;
 mod stopped_nodes;
 #[path = "../cases/support.rs"]
 mod support;
+mod uploads;
