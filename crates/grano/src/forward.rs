@@ -46,7 +46,7 @@ use crate::{Data, Result};
 ///   [`retry`](crate::retry) goes on.
 ///
 /// A forward to another node takes the caller's gates there. That costs her first one two more round trips, and again
-/// after 20 idle seconds. Nothing limits how many large replies a facet's forwards ask for at once.
+/// after 20 idle seconds.
 ///
 /// The reference that a peer has made its facet with cannot break, so a one-way message to a forwarding method fails
 /// there as `Invalid`. One that the peer gets from `create`, `load`, a saved reference, a promise or a call takes such
@@ -60,7 +60,8 @@ use crate::{Data, Result};
 ///   methods. After each 15 s with no answer, 8 MiB more go on. After ten minutes with no room, the next is refused.
 ///   Senders on the facet's own node count as one caller.
 /// - If the target refuses one as `Overloaded`, her calls that are on their way are refused too, and her other
-///   messages wait until she has heard so. One that is `Invalid` holds nothing back.
+///   messages wait until she has heard so. After `Invalid` her calls wait too, unless they have kept others waiting
+///   for 0.2 s.
 /// - A forward on a promise may be holding up the message that would resolve it. So after 90 s it is refused as
 ///   `Overloaded`, or lost if it is one-way.
 /// - After a takeover, forwards to another ledger's objects wait for up to 18.4 s, until none that the silent member

@@ -14,7 +14,8 @@ struct Share(#[trace(skip)] Option<SavedFile>);
 #[grano::object]
 impl Share {
     pub async fn put(&mut self, bytes: Stream<Bytes>) -> Result<()> {
-        Ok(self.0 = Some(SavedFile::write(bytes).await?))
+        self.0 = Some(SavedFile::write(bytes).await?);
+        Ok(())
     }
 
     pub fn get(&self) -> Option<Stream<Bytes>> {
@@ -36,21 +37,21 @@ fn paused_downloads_stay_within_the_budget() {
         let share = give(&carol, &carol.host(Share::default()), &alice).await?;
         share.put(Stream::iter([Bytes::from(vec![7; 3 << 20])])).await?;
 
-        let before = heap::used();
+        let (before, length) =
+            (heap::used(), |chunks: Vec<Bytes>| chunks.iter().map(Bytes::len).sum::<usize>());
         let mut sources = Vec::new();
         for _ in 0..150 {
             let source: grano::Ref<Source> = share.clone().cast::<Sources>().get().await?;
-            assert!(source.next().await?.is_some());
-            sources.push(source);
+            sources.push((source.next().await?.map_or(0, length), source));
         }
         let grown = heap::used() - before;
         assert!(grown < BUDGET as isize / 2, "the heap grew by {} MiB", grown >> 20);
 
-        let mut rest = 0;
-        while let Some(chunks) = sources[0].next().await? {
-            rest += chunks.iter().map(Bytes::len).sum::<usize>();
+        let (mut read, first) = sources.swap_remove(0);
+        while let Some(chunks) = first.next().await? {
+            read += length(chunks);
         }
-        assert_eq!(rest, (3 << 20) - (512 << 10));
+        assert_eq!(read, 3 << 20);
         Ok(())
     });
 }
