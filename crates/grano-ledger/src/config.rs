@@ -41,9 +41,20 @@ pub trait Transport: Send + Sync + 'static {
     /// Sends a request of at most [`MAX_MESSAGE`](crate::MAX_MESSAGE) bytes and returns the reply.
     fn call(&self, to: &Member, request: Vec<u8>) -> BoxFuture<'static, Result<Vec<u8>, String>>;
 
+    /// Fails if a node that has been invited must not take a keeper's place. It must not hang.
+    fn ask_consent(&self, _keeper: &Member) -> BoxFuture<'static, Result<(), String>> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// Whether `spare` is known to have no room for a copy of this node's records. It must not hang.
     fn lacks_room(&self, _spare: &Member) -> BoxFuture<'static, bool> {
         Box::pin(async { false })
+    }
+
+    /// The other nodes of this node's fleet that take part in its group, or else the silent ones that might.
+    /// It must not hang.
+    fn find_keepers(&self) -> BoxFuture<'static, Result<Vec<Member>, Vec<MemberId>>> {
+        Box::pin(async { Ok(Vec::new()) })
     }
 
     /// Completes when the process of `home` has ended. Its keepers then wait only for its lease, and not for an outage

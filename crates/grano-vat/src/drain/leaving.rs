@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use event_listener::Event;
-use grano_proto::LONGEST_LEAVE;
+use grano_proto::{LONGEST_LEAVE, PeerId};
 use grano_wire::{PublicKey, Time};
 use parking_lot::Mutex;
 
@@ -28,6 +28,8 @@ pub(crate) struct Stopping {
     /// Each [`Errand`](crate::Errand) is a copy of one of these.
     pub errands: Arc<()>,
     pub other_wires: Arc<()>,
+    /// The peers that have senders on those.
+    pub relays: Mutex<BTreeSet<PeerId>>,
     /// See [`Peer::note_unconfirmed`].
     pub unconfirmed: Mutex<BTreeMap<PublicKey, usize>>,
     pub callbacks: Arc<Callbacks>,
