@@ -1,6 +1,8 @@
 //! Messages that are saved with their turn.
 
 mod alarms;
+mod faults;
+mod guests;
 mod kills;
 mod letters;
 
