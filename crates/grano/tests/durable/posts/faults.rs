@@ -23,7 +23,8 @@ struct Clock {
 }
 
 /// Leaves a disk time to come back before the table is read.
-#[derive(Clone, Default, Data)]
+#[derive(Clone, Debug, Default, PartialEq, Data, serde::Serialize, serde::Deserialize)]
+#[data(serde)]
 #[serde(from = "u8", into = "u8")]
 struct SlowToLoad(u8);
 
