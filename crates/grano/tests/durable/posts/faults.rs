@@ -1,6 +1,8 @@
 //! Only a post's own fault counts against it. It waits for a disk, and for a program that can read it.
 
 use std::rc::Rc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use grano::testing::Network;
@@ -15,30 +17,13 @@ use crate::sites::Site;
 /// A permit for each run of `Clock::ring`, by its argument.
 static TRIES: [Semaphore; 2] = [const { Semaphore::const_new(0) }; 2];
 
+/// Has the next such run panic. That is a post's own fault, but one is not enough to give it up.
+static STUMBLES: AtomicBool = AtomicBool::new(false);
+
 #[derive(Default, Data)]
 struct Clock {
-    slow: SlowToLoad,
     notes: Table<usize, String>,
     other: Option<SavedRef<Clock>>,
-}
-
-/// Leaves a disk time to come back before the table is read.
-#[derive(Clone, Debug, Default, PartialEq, Data, serde::Serialize, serde::Deserialize)]
-#[data(serde)]
-#[serde(from = "u8", into = "u8")]
-struct SlowToLoad(u8);
-
-impl From<SlowToLoad> for u8 {
-    fn from(slow: SlowToLoad) -> Self {
-        slow.0
-    }
-}
-
-impl From<u8> for SlowToLoad {
-    fn from(byte: u8) -> Self {
-        std::thread::sleep(Duration::from_millis(50));
-        Self(byte)
-    }
 }
 
 #[grano::object]
@@ -56,6 +41,7 @@ impl Clock {
 
     pub fn ring(&mut self, counter: usize) {
         TRIES[counter].add_permits(1);
+        assert!(!STUMBLES.swap(false, SeqCst), "as asked");
         self.note("rung".into());
     }
 
@@ -86,9 +72,10 @@ async fn one_that_is_tried_while_a_disk_hangs_runs_once_that_is_back() -> Result
 
         network.set_sync_time(host, Duration::MAX);
         receiver.note("waiting").await.unwrap_err();
-        // The disk comes back while the post's turn is being undone.
         TRIES[usize::from(is_to_another)].acquire_many(5).await.unwrap().forget();
+        sleep(Duration::from_millis(10)).await;
         network.set_sync_time(host, Duration::ZERO);
+        STUMBLES.store(true, SeqCst);
         sleep(A_WHILE).await;
         assert_eq!(host.load::<Clock>("it").await?.notes().await?, ["saved", "waiting", "rung"]);
         assert!(carol.waiting_posts(None, 1).await?.is_empty());
