@@ -70,6 +70,11 @@ pub fn expand(interface: &Interface) -> TokenStream {
         }),
         entry(quote!(call_detached(object: &::grano::This<#object>, #call) -> #future), |it| it.is_detached),
     ];
+    let readers = methods.iter().zip(0u32..).filter(|(method, _)| !method.is_async).map(|(method, index)| {
+        let (cfg, unused) = (&method.cfg, format_ident!("_unused"));
+        let reads = method.params.iter().map(|param| argument(param, &unused).0);
+        quote!(#(#cfg)* #index => { #(let _ = #reads;)* })
+    });
     let labels = methods.iter().map(|method| format!("{name}.{}", method.name()));
     let turns = if methods.iter().any(Method::holds_turn) { quote!(AsyncSelf) } else { quote!(NoAsyncSelf) };
     quote! {
@@ -89,6 +94,16 @@ pub fn expand(interface: &Interface) -> TokenStream {
                 [#(#detached),*].contains(&method)
             }
             #(#entries)*
+            // Inline, so that only a saved type gets the code.
+            #[inline]
+            #[allow(unused_variables)]
+            fn read_arguments(method: u32, arguments: &mut ::grano::glue::Arguments<'_, '_>) -> ::grano::Result<()> {
+                match method {
+                    #(#readers)*
+                    _ => {}
+                }
+                ::core::result::Result::Ok(())
+            }
         }
     }
 }

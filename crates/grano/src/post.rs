@@ -51,7 +51,7 @@ impl Post {
     }
 
     /// Names a post to the sender itself, such as a refund, which is sent only if this one's method certainly never
-    /// takes effect. No revocation stops that one, so its [`access`](crate::access) has no share, role or expiry.
+    /// takes effect. No revocation stops that one or its alarms, so nothing can be minted under their [`access`](crate::access).
     /// A method that returns an error has taken effect.
     pub fn if_undelivered(self, fallback: Post) -> Self {
         Self { fallback: Some(Box::new(fallback)), ..self }

@@ -28,6 +28,11 @@ pub fn membranes() -> Result<Gates> {
         .unwrap_or_else(|| if is_for_share() { Err(out_of_reach()) } else { Ok(Gates::default()) })
 }
 
+/// Whether the running code may work for a caller whose share is not among its own gates, nor known here.
+pub fn is_for_unknown_share() -> bool {
+    is_for_share() && known_membranes().is_none()
+}
+
 pub(super) fn known_membranes() -> Option<Result<Gates>> {
     with_call(|Serving { gates, tally, .. }| match tally.inherited() {
         Some(inherited) => Some(inherited.clone().and_then(|inherited| gates.membranes().union(&inherited))),

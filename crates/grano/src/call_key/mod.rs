@@ -20,7 +20,7 @@ use crate::data::{Data, Read, Reader, Result, Writer};
 /// ticket, or was given outright, has come through no ticket, so its callers must draw their keys at random. Whoever
 /// holds another tenant's facet's own reference can spell its callers' keys, so give that facet a ticket of its own.
 ///
-/// A used key with other arguments is `Invalid`. A repeat may come from any language, but must keep a map's order.
+/// A used key with other arguments is `Invalid`. A repeat may come from any language, with its maps and sets in any order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct CallKey(String);
 
@@ -52,11 +52,12 @@ impl Data for CallKey {
 
 impl<'de> Read<'de> for CallKey {
     fn read(from: &mut Reader<'de>) -> Result<Self> {
-        let key = Self(Read::read(from)?);
         #[cfg(feature = "ledger")]
         if from.is_for_arguments() {
-            return Ok(key.with_owner());
+            let (text, key) = (from.input, Self(Read::read(from)?).with_owner());
+            crate::data::marks::note(text, || crate::data::marks::Mark::Key(key.clone()));
+            return Ok(key);
         }
-        Ok(key)
+        Read::read(from).map(Self)
     }
 }

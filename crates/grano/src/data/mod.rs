@@ -24,6 +24,8 @@ mod foreign;
 pub(crate) mod head;
 #[cfg(feature = "serde_json")]
 mod json;
+#[cfg(feature = "ledger")]
+pub(crate) mod marks;
 pub(crate) mod places;
 mod reader;
 mod saved;

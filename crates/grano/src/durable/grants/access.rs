@@ -16,6 +16,8 @@ pub struct Access {
     pub(super) gates: Gates,
     /// Those that spread to what the call is given, with those of the calls that led to it.
     pub(super) membranes: Gates,
+    /// Its caller may have been serving a share that is not among those, which a ticket would outlast.
+    pub(in crate::durable) is_for_unknown_share: bool,
     /// The peer that served the call.
     pub(super) peer: Peer,
 }
@@ -28,8 +30,10 @@ impl Access {
 
 /// The access of the call that is being served. That of a call which came through no share never ends.
 ///
-/// It fails outside a call, as in a task: take it in the method, and pass it along. It fails too in a method that a
-/// shared call has reached on another peer, by a one-way message or from a task, since that share is unknown here.
+/// It fails outside a call, as in a task: take it in the method, and pass it along.
+///
+/// Nothing can be minted under the access of a method that a shared call has reached on another peer, by a post, by a
+/// one-way message or from a task, since that share is unknown here. Its alarms and a [fallback](crate::Post::if_undelivered) are no different.
 /// Nobody knows for whom a plain tokio task or thread works, so the same goes for its calls once any tenant of its process
 /// has served a share. Run a tenant's own work with [`Peer::spawn_own`].
 pub fn access() -> Result<Access> {
@@ -38,7 +42,9 @@ pub fn access() -> Result<Access> {
                    `outright`";
         return Err(Error::new(ErrorKind::Invalid, why));
     };
-    Ok(Access { gates: turn::gates(), membranes: turn::membranes()?, peer })
+    let (gates, is_for_unknown_share) = (turn::gates(), turn::is_for_unknown_share());
+    let membranes = if is_for_unknown_share { gates.membranes().clone() } else { turn::membranes()? };
+    Ok(Access { gates, membranes, is_for_unknown_share, peer })
 }
 
 impl fmt::Debug for Access {

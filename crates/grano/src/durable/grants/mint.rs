@@ -119,7 +119,8 @@ impl Mint {
     /// Makes a ticket that ends with a caller's [`access`](crate::access), as a re-share should.
     /// If she came through a [login](Peer::log_in), it ends with her account instead.
     ///
-    /// The mint fails if that could not be kept, as when the call came through a [revocable](Ref::revocable) reference.
+    /// The mint fails if that could not be kept, as when the call came through a [revocable](Ref::revocable) reference,
+    /// or from a caller who was serving a share that is unknown here.
     pub fn under(self, access: &Access) -> Mint<Decided> {
         self.with(|it| it.access = Some(access.clone()))
     }
@@ -204,6 +205,7 @@ impl Request {
         };
         let term = tenant.serving().await?;
         let (mut gates, came_through) = match self.access {
+            Some(Access { is_for_unknown_share: true, .. }) => return Err(turn::out_of_reach()),
             Some(Access { gates, membranes, .. }) => (membranes, gates.union(&self.came_through)?),
             None => (Gates::default(), self.came_through),
         };

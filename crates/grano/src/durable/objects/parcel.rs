@@ -95,8 +95,11 @@ impl Parcel {
     }
 
     pub fn panicked(self) -> Self {
-        let error = Error::failed("the method panicked");
-        Self { refusal: Some(Refusal::new(error.clone(), error)), ..self }
+        self.undone(Error::failed("the method panicked"))
+    }
+
+    pub fn undone(self, why: Error) -> Self {
+        Self { refusal: Some(Refusal::new(why.clone(), why)), ..self }
     }
 
     /// For a late answer, which may have heard of a change that a panic has undone.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use grano_ledger::Batch;
 use grano_vat::turn::Output;
-use grano_vat::{BoxFuture, Call, Cap, Error, Method, Pause, Result, Servant};
+use grano_vat::{BoxFuture, Call, Cap, Error, ErrorKind, Method, Pause, Result, Servant};
 
 use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::objects::finding::not_saved;
@@ -169,7 +169,10 @@ impl<O: Stored> Saved<O> {
         home.warmer.warm_this();
         if !has_panicked {
             let post = |batch: &mut _| desk.write(batch);
-            let changes = contain("saved", || home.order.outbox.changes(image, &object.0, post));
+            let changes = contain("saved", || Ok(home.order.outbox.changes(image, &object.0, post)));
+            let changes =
+                changes.unwrap_or_else(|panic| Err(Error::new(ErrorKind::Invalid, panic.message())));
+            let changes = changes.map_err(|why| desk.blame(why));
             let has_changed = !changes.as_ref().is_ok_and(|save| save.batches.is_empty());
             home.order.outbox.save(changes);
             return has_changed;
@@ -275,8 +278,11 @@ impl<O: Stored> Servant for Saved<O> {
         let (outcome, mut output) =
             turn.attempt(|| Desk::attend(&desk, || posts::open(&desk, &mut self.object.0, call)));
         turn.take_over(&stake, &mut output);
-        let has_changed = self.settle(&mut turn, desk, outcome.is_err());
-        end(turn, stake, &outcome, output, has_changed);
+        let undoing = desk.borrow().undoing(outcome.is_err());
+        let has_changed = self.settle(&mut turn, desk, outcome.is_err() || undoing.is_some());
+        let Some(why) = undoing else { return end(turn, stake, &outcome, output, has_changed) };
+        turn.send(Parcel::new(output, Some(stake)).undone(why));
+        turn.leave();
     }
 
     fn forwarding_methods(&self) -> &'static [&'static str] {

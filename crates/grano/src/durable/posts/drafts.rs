@@ -4,13 +4,13 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use grano_vat::{Error, Payload, Result, turn};
+use grano_vat::{Error, ErrorKind, Payload, Result, turn};
 
 use super::books::Books;
 use super::office::News;
 use super::receipts::Receipt;
-use super::rows::{Alarm, AlarmId, Content};
-use super::{Millis, invalid, keyed, millis};
+use super::rows::{Alarm, AlarmId, Content, Setter, Setting};
+use super::{Millis, failures, fitness, invalid, keyed, millis};
 use crate::durable::grants::SavedAccess;
 use crate::durable::objects::outbox::Outbox;
 use crate::durable::records;
@@ -42,6 +42,8 @@ pub(in crate::durable) struct Desk {
     pub(super) is_for_post: bool,
     /// Why the method did not start or has failed, if nobody waits for its answer.
     pub(super) failure: Option<Error>,
+    /// Why the latest post that the method sent was refused.
+    pub(super) refusal: Option<Error>,
     /// Present if its call has a new key.
     pub(super) keyed: Option<Box<keyed::Entry>>,
 }
@@ -52,17 +54,26 @@ pub(super) enum Cause {
     Alarm(AlarmId, Alarm, Option<Error>),
 }
 
+impl Cause {
+    fn has_failed(&self) -> bool {
+        match self {
+            Self::Letter(receipt) => receipt.has_failed(),
+            Self::Alarm(_, _, failure) => failure.is_some(),
+        }
+    }
+}
+
 pub(super) enum Draft {
     Letter { to: Pin, is_for_share: bool, under: SavedAccess, content: Content },
-    Alarm { to: Option<Pin>, time: Millis, under: SavedAccess, content: Content },
+    Alarm { to: Option<Pin>, time: Millis, under: SavedAccess, setting: Setting, content: Content },
 }
 
 scoped_tls::scoped_thread_local!(static DESK: RefCell<Desk>);
 
 impl Desk {
     pub fn new(outbox: Arc<Outbox>, books: Books) -> RefCell<Self> {
-        let (drafts, bytes, cause, is_for_post, failure, keyed) = Default::default();
-        RefCell::new(Self { outbox, books, drafts, bytes, cause, is_for_post, failure, keyed })
+        let (drafts, bytes, cause, is_for_post, failure, refusal, keyed) = Default::default();
+        RefCell::new(Self { outbox, books, drafts, bytes, cause, is_for_post, failure, refusal, keyed })
     }
 
     /// Runs the program's code, which may post.
@@ -83,6 +94,9 @@ impl Desk {
         let content = Content { call: data_of(call?)?, fallback: fallback.transpose()? };
         let Outbox { term, tenant, name, .. } = &*self.outbox;
         let to = to.0.map(|to| to.pin_in(term, tenant.space)).transpose()?;
+        // Once stored, one that does not fit would wait for a program that it does.
+        let mut own = content.fallback.iter().chain(to.is_none().then_some(&content.call));
+        own.try_for_each(|call| fitness::check_for(&tenant.services().kinds, name, call))?;
         let mut bytes = OVERHEAD + name.type_name.len() + name.key.len();
         bytes += content.call.len() + content.fallback.as_ref().map_or(0, Bytes::len);
 
@@ -105,10 +119,13 @@ impl Desk {
                         term.core.date().checked_add(wait).map_or(Millis::MAX, millis).saturating_add(1)
                     }
                 };
-                let under = if is_outright { SavedAccess::default() } else { self.access()? };
+                let access = if is_outright { self.access().unwrap_or_default() } else { self.access()? };
+                let is_for_unknown_share = !is_outright && turn::is_for_unknown_share();
+                let setting = Setting { setter: Setter::of(&access), is_for_unknown_share };
+                let under = if is_outright { SavedAccess::default() } else { access };
                 bytes += records::to_bytes(&under).len();
                 let alarms = self.books.alarms(&self.outbox)?;
-                (alarms.set - alarms.rung < room, Draft::Alarm { to, time, under, content })
+                (alarms.set - alarms.rung < room, Draft::Alarm { to, time, under, setting, content })
             }
         };
         if self.bytes + bytes > MAX_IN_A_TURN {
@@ -124,15 +141,26 @@ impl Desk {
         Ok(())
     }
 
+    /// Why the turn must be undone, if it is a post's. Nobody would refund one whose method has failed only because the
+    /// runtime refused a post of its own.
+    pub fn undoing(&self, has_panicked: bool) -> Option<Error> {
+        let has_failed = has_panicked || self.cause.as_deref().is_some_and(Cause::has_failed);
+        match &self.refusal {
+            _ if !self.is_for_post || !has_failed => None,
+            Some(why) if why.kind() == ErrorKind::Overloaded => Some(failures::own_fault(why)),
+            Some(why) => Some(Error::failed(self.blame(why.clone()).message())),
+            None => has_panicked.then(|| failures::own_fault(&Error::failed("the method panicked"))),
+        }
+    }
+
+    /// For what keeps the turn from being saved. Only `Invalid` would be the same at any other time.
+    pub fn blame(&self, why: Error) -> Error {
+        if self.is_for_post && why.kind() == ErrorKind::Invalid { failures::own_fault(&why) } else { why }
+    }
+
     /// The running call's access, with its logins. Under a bare account, an alarm could make shares after a logout.
     fn access(&self) -> Result<SavedAccess> {
-        let unknown = |_| {
-            invalid(
-                "this post would outlast its caller's share, which is unknown here: post it in the shared method \
-                 itself, or say `outright`. If a tokio task made this call for the host itself, use `peer.spawn` instead",
-            )
-        };
-        let gates = crate::access().map_err(unknown)?.all_gates()?;
+        let gates = crate::access()?.all_gates()?;
         self.outbox.tenant.access_with_logins(&self.outbox.term, &gates)
     }
 }
@@ -155,9 +183,11 @@ impl Post {
     /// # Errors
     ///
     /// After an error nothing has been posted, and the method goes on. So post first, and then change the state.
+    /// If that method is itself a post's, and then fails, its turn is undone as after a panic.
     ///
     /// - `Invalid` outside a saved object's `&mut self` method or [`update`](crate::This::update), for arguments that
-    ///   hold a reference or take over 1 MiB, and if it should end with access that cannot be saved.
+    ///   hold a reference or take over 1 MiB, if it should end with access that cannot be saved, and if it or its
+    ///   fallback is for the object itself and fits none of its methods.
     /// - `Overloaded` if the turn has posted 4 MiB, or 100,000 of the object's alarms or of its posts on that saved
     ///   reference are waiting.
     pub fn send(self) -> Result<()> {
@@ -166,7 +196,10 @@ impl Post {
                 "a post is saved with a change, so only a saved object's `&mut self` method or `update` can send one",
             ));
         }
-        DESK.with(|desk| desk.borrow_mut().take(self))
+        DESK.with(|desk| {
+            let mut desk = desk.borrow_mut();
+            desk.take(self).inspect_err(|why| desk.refusal = Some(why.clone()))
+        })
     }
 }
 

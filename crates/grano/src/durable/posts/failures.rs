@@ -8,7 +8,7 @@ use grano_vat::{Error, ErrorKind, Payload, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::rows::{self, Alarm, AlarmId, Content, Under};
+use super::rows::{self, Alarm, AlarmId, Content, Setter, Setting, Under};
 use super::{DAY, Millis, millis};
 use crate::durable::grants::{SavedAccess, has_ended};
 use crate::durable::leadership::group::Tenant;
@@ -22,8 +22,16 @@ const LISTED_FOR: Millis = 90 * DAY;
 /// See [`Closure`].
 const REOPENING: Duration = Duration::from_secs(30);
 
-/// How often a post is tried whose turn is undone. Once may be a stop's doing.
+/// How often a post is tried whose turn is undone by its own fault.
 const TRIES: u8 = 3;
+
+/// Only a receiver's runtime answers a post's call, so no method can say this.
+const OWN_FAULT: &str = "this post is at fault: ";
+
+/// Marks why a post's turn is undone, if no disk, keeper or other caller has a part in that.
+pub(super) fn own_fault(why: &Error) -> Error {
+    Error::failed(format_args!("{OWN_FAULT}{}", why.message()))
+}
 
 /// A post that did not plainly take effect, from [`Peer::failed_posts`].
 #[derive(Clone, Debug)]
@@ -73,8 +81,9 @@ impl Tries {
         if error.kind() != ErrorKind::Failed {
             return (is_final(error) || error.kind() == ErrorKind::Invalid).then(|| error.clone());
         }
+        let (_, fault) = error.message().split_once(OWN_FAULT)?;
         self.0 = self.0.saturating_add(1);
-        let why = format_args!("its turn was undone {TRIES} times: {}", error.message());
+        let why = format_args!("its turn was undone {TRIES} times: {fault}");
         (self.0 >= TRIES).then(|| Error::new(ErrorKind::Cancelled, why))
     }
 }
@@ -110,7 +119,8 @@ pub(super) fn note(
     };
     let (under, content) = (Under::Known(SavedAccess::default()), Content { call, fallback: None });
     let id = AlarmId::of_fallback(millis(tenant.services().core.date()), rand::random());
-    Alarm { to: None, under, content, generation: 0 }.put(tenant.space, sender, id, batch);
+    let setting = Some(Setting { setter: Setter::of(&SavedAccess::default()), is_for_unknown_share: true });
+    Alarm { to: None, under, content, generation: 0, setting }.put(tenant.space, sender, id, batch);
     Some(id)
 }
 
@@ -163,7 +173,7 @@ impl Peer {
     ///
     /// One that was undelivered and had a [fallback](crate::Post::if_undelivered) is not among them.
     ///
-    /// - A post that is undelivered is listed, as after its method has panicked or its save has failed three times.
+    /// - A post that is undelivered is listed, as after its method has panicked three times, or made a change that cannot be saved.
     ///   One whose method returned an error is listed as `Failed`. Neither holds up later posts.
     /// - If its sender is restored from a backup, no post to another object runs twice. A timed one that fell due
     ///   since the backup is listed as `OutcomeUnknown`, and neither sent nor refunded.

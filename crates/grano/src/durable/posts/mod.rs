@@ -39,6 +39,7 @@ mod books;
 mod courier;
 mod drafts;
 mod failures;
+pub(super) mod fitness;
 mod gaps;
 pub(super) mod horizon;
 mod keyed;
@@ -47,6 +48,8 @@ mod keyed_answers;
 mod losses;
 mod office;
 mod opening;
+#[doc(hidden)]
+mod prints;
 mod receipts;
 mod restored;
 mod rows;

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use grano_vat::{Call, Error, Method, Payload, Responder, Result, turn};
+use grano_vat::{Call, Error, ErrorKind, Method, Payload, Responder, Result, turn};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -11,7 +11,7 @@ use super::alarms::Ring;
 use super::drafts::{Cause, Desk, Draft};
 use super::receipts::{Arrival, Envelope, Fate, answer};
 use super::rows::{Alarm, Keys};
-use super::{invalid, restored};
+use super::{fitness, invalid, restored};
 use crate::Object;
 use crate::durable::leadership::node_bootstrap::arguments;
 use crate::durable::records;
@@ -50,15 +50,20 @@ pub(super) fn unsealed<T: DeserializeOwned>(call: &Payload) -> Result<T> {
 
 /// Runs a call that has the object to itself, or the post that it brings.
 pub(in crate::durable) fn open<O: Object>(desk: &RefCell<Desk>, object: &mut O, call: Call) {
-    let mut run = |call: &Bytes, find: fn(&str) -> Option<Method>| run(desk, object, call, find);
+    let mut run = |call: &Bytes, is_own| run(desk, object, call, is_own);
     match call.method {
         LETTER_INDEX => {
-            let run = |call: &Bytes| check_roles::<O>(call).and_then(|()| run(call, O::Interface::method));
+            let run = |call: &Bytes| check_roles::<O>(call).and_then(|()| run(call, false));
             call.responder.reply(take_letter(desk, &call.payload, run));
         }
         ALARM_INDEX => {
-            let find = |name: &str| O::Interface::method(name).or_else(|| O::Interface::private_method(name));
-            call.responder.reply(take_alarm(desk, &call.payload, |it| run(it, find)));
+            let run = |call: &Bytes| {
+                run(call, true).map_err(|why| match why.kind() {
+                    ErrorKind::Invalid if fitness::check::<O>(call).is_err() => fitness::awaits_program(&why),
+                    _ => why,
+                })
+            };
+            call.responder.reply(take_alarm(desk, &call.payload, run));
         }
         _ => O::Interface::call_mut(object, Incoming(call)),
     }
@@ -75,17 +80,9 @@ fn check_roles<O: Object>(call: &Bytes) -> Result<()> {
     gates.check_roles(O::NAME, name, |role| O::Interface::allows(name, role))
 }
 
-fn run<O: Object>(
-    desk: &RefCell<Desk>,
-    object: &mut O,
-    call: &Bytes,
-    find: fn(&str) -> Option<Method>,
-) -> Result<()> {
+fn run<O: Object>(desk: &RefCell<Desk>, object: &mut O, call: &Bytes, is_own: bool) -> Result<()> {
     let payload = Payload::of_bytes(call.to_vec());
-    let name = payload.split_call().unwrap_or_default().0;
-    let method = find(name).filter(|it| !it.is_async && !O::Interface::answers_later(it.index));
-    let method = method
-        .ok_or_else(|| invalid(format_args!("{} has no method {name:?} that ends in one turn", O::NAME)))?;
+    let method = fitness::method_of::<O>(&payload, is_own)?;
     let call = Incoming(Call { method: method.index, payload, responder: Responder::none() });
     match method.exclusive {
         true => O::Interface::call_mut(object, call),

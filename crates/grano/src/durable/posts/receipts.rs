@@ -277,6 +277,13 @@ impl Receipt {
         verdict
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.progress
+            .unusual
+            .get(&(self.progress.next - 1))
+            .is_some_and(|it| matches!(it.fate, Fate::Failed(_)))
+    }
+
     pub fn write(mut self, pages: &mut Pages, batch: &mut Batch) {
         self.receipts.runs.insert(self.run, self.progress);
         batch.put(&self.key, &records::to_bytes(&self.receipts));

@@ -19,6 +19,7 @@
 //!
 //! A sender is the hash of an object's name.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -164,6 +165,30 @@ pub(super) struct Alarm {
     /// Its tenant's, when it was set. It matters only with `to`, and is 0 in records up to format 6.
     #[serde(deserialize_with = "absent_in_old_records")]
     pub generation: u64,
+    /// `None` up to format 7.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub setting: Option<Setting>,
+}
+
+/// What an alarm keeps of the turn that set it, though it may be outright.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Setting {
+    pub setter: Setter,
+    /// That turn could not mint for its caller, so neither can the alarm's.
+    pub is_for_unknown_share: bool,
+}
+
+/// Stands for the grants that a call came through. Alarms keep their order with those that have the same.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Setter([u8; 8]);
+
+impl Setter {
+    pub fn of(access: &SavedAccess) -> Self {
+        let remote = access.parents.remote.iter().map(|it| it.key());
+        let grants =
+            BTreeSet::from_iter(access.parents.local.iter().copied().chain(remote).map(|it| it.id.0));
+        Self(*blake3::hash(&records::to_bytes(&grants)).as_bytes().first_chunk().expect("a hash is longer"))
+    }
 }
 
 /// The access with which an alarm ends.

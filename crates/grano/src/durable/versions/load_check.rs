@@ -1,6 +1,6 @@
 //! Finds the saved objects that this program cannot load, before anybody asks for them.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::objects::kinds::Kind;
+use crate::durable::posts::fitness::{self, Unfit};
 use crate::durable::records::{self, ObjectName, ObjectRecord, Space};
 use crate::durable::versions::orphans;
 use crate::durable::{Durable, ledger_error};
@@ -22,6 +23,9 @@ const FIRST_LOOK: Duration = Duration::from_secs(2);
 
 /// After that it rests this many times as long as it works.
 const REST: u32 = 4;
+
+/// How often it looks whether a post that it has reported is gone.
+const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
 /// A type that fails usually fails throughout, so only this many of a peer's are reported.
 pub(in crate::durable) const FAILURES_PER_TYPE: usize = 10;
@@ -34,6 +38,7 @@ pub struct LoadCheck {
     /// It is also set during the trial of a migration.
     pub is_pending: bool,
     /// Up to ten objects of each type for each peer. One leaves the list once it loads or is deleted.
+    /// Up to ten more have stored alarms or fallbacks that this program cannot read.
     pub failures: Vec<LoadFailure>,
 }
 
@@ -57,6 +62,7 @@ impl Durable {
             let expects_more = Arc::strong_count(suspicion) > 1 && failures.values().all(Vec::is_empty);
             check.is_pending |= expects_more || !had_first_look.load(SeqCst);
             check.failures.extend(failures.values().flatten().cloned());
+            check.failures.extend(term.findings.unfit_posts.lock().values().flatten().cloned());
         }
         check.failures.sort_by_cached_key(|failure| (failure.peer.clone(), failure.object.to_string()));
         check
@@ -67,6 +73,7 @@ impl Durable {
 pub(in crate::durable) struct Findings {
     had_first_look: AtomicBool,
     failures: Mutex<HashMap<Space, Vec<LoadFailure>>>,
+    unfit_posts: Mutex<HashMap<Space, Vec<LoadFailure>>>,
     shrunk: Notify,
     /// Shared by each unfinished walk that has had to stop for its failures, and each trial that has yet to pass.
     suspicion: Arc<()>,
@@ -80,6 +87,7 @@ impl Findings {
 
     pub fn forget(&self, space: Space) {
         self.failures.lock().remove(&space);
+        self.unfit_posts.lock().remove(&space);
         self.shrunk.notify_one();
     }
 
@@ -128,6 +136,9 @@ pub(in crate::durable) async fn run(tenants: impl Iterator<Item = Arc<Tenant>>, 
     let had_first_look = &term.findings.had_first_look;
     let tenants = Vec::from_iter(tenants);
     let checking = async {
+        for tenant in &tenants {
+            check_posts(tenant, term).await;
+        }
         let mut walks: VecDeque<_> = tenants
             .iter()
             .cloned()
@@ -168,6 +179,47 @@ pub(in crate::durable) async fn run(tenants: impl Iterator<Item = Arc<Tenant>>, 
         tokio::time::sleep(FIRST_LOOK).await;
         had_first_look.store(true, SeqCst);
     });
+}
+
+/// Reports a tenant's objects that have stored posts which this program cannot read, for as long as they have.
+pub(in crate::durable) async fn check_posts(tenant: &Arc<Tenant>, term: &Arc<LeaderTerm>) {
+    let mut keys = report_posts(tenant, term).await;
+    if keys.is_empty() {
+        return;
+    }
+    let (tenant, term) = (tenant.clone(), term.clone());
+    tokio::spawn(async move {
+        while !keys.is_empty() && !term.is_ended() && tenant.peer().is_ok() {
+            tokio::time::sleep(LOOK_AGAIN).await;
+            if keys.iter().any(|key| term.read::<()>(key) == Ok(None)) {
+                keys = report_posts(&tenant, &term).await;
+            }
+        }
+    });
+}
+
+/// Returns the key of one such post for each object.
+async fn report_posts(tenant: &Arc<Tenant>, term: &Arc<LeaderTerm>) -> Vec<Vec<u8>> {
+    let (services, reader, space) = (tenant.group.services.clone(), term.clone(), tenant.space);
+    let finding = move || {
+        let mut senders = HashSet::new();
+        let is_first =
+            |post: &Result<Unfit>| post.as_ref().map_or(true, |it| senders.insert(it.sender.clone()));
+        fitness::unfit(&services.kinds, &reader, space).filter(is_first).take(FAILURES_PER_TYPE).collect()
+    };
+    let found: Vec<Unfit> = tenant.services().blocking(finding).await.unwrap_or_else(|error| {
+        tracing::warn!(%error, "could not check a peer's stored posts");
+        Vec::new()
+    });
+    let report = |Unfit { sender, error, key }| {
+        tracing::error!(peer = tenant.name, object = %sender, error = ?error.message(), "cannot read a stored post");
+        (key, LoadFailure { peer: tenant.name.clone(), object: sender, error })
+    };
+    let (keys, failures): (_, Vec<_>) = found.into_iter().map(report).unzip();
+    let mut all = term.findings.unfit_posts.lock();
+    all.remove(&space);
+    all.extend((!failures.is_empty() && tenant.peer().is_ok()).then_some((space, failures)));
+    keys
 }
 
 impl Walk {

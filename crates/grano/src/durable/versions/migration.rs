@@ -15,6 +15,7 @@ use grano_vat::{Error, Result};
 use crate::durable::leadership::group::Group;
 use crate::durable::leadership::sweep::tenants;
 use crate::durable::leadership::term::{Commit, LeaderTerm};
+use crate::durable::posts::fitness::{self, Unfit};
 use crate::durable::records::{self, ObjectName, ObjectRecord, Space};
 use crate::durable::slots::Slots;
 use crate::durable::state::version_of;
@@ -244,7 +245,7 @@ async fn trial(
     kind: &Arc<SavedType>,
 ) -> Result<Vec<(Space, String, ObjectName, Error)>> {
     let served: HashMap<_, _> = tenants(group).map(|it| (it.space, it)).collect();
-    let (term, kind) = (term.clone(), kind.clone());
+    let (term, kind, services) = (term.clone(), kind.clone(), group.services.clone());
     let trying = move || {
         let mut failures = Vec::new();
         for (space, peer) in term.present_or_coming()? {
@@ -255,6 +256,13 @@ async fn trial(
                 failures.push((space, peer.clone(), name, error));
                 if failures.len() == FAILURES_PER_TYPE {
                     return Ok(failures);
+                }
+            }
+            // The load check reports these. Only the earlier program can read them, so it must still be able to start.
+            for post in fitness::unfit(&services.kinds, &term, space) {
+                let Unfit { sender, error, .. } = post?;
+                if sender.type_name == kind.name && failures.is_empty() {
+                    return Ok(vec![(space, peer, sender, error)]);
                 }
             }
         }

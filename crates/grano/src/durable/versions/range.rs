@@ -44,6 +44,8 @@ pub(in crate::durable) struct SavedType {
     pub load: Load,
     /// Migrates one object in memory, and drops it. It blocks.
     pub try_migrating: fn(Arc<LeaderTerm>, Space, &ObjectName) -> Result<()>,
+    /// Fails unless its objects could take this post from themselves.
+    pub check_post: fn(&bytes::Bytes) -> Result<()>,
 }
 
 /// What must be done before a type's objects are loaded or created.
@@ -70,6 +72,7 @@ impl SavedType {
             shape_at: O::shape_at,
             load: turns::load::<O>,
             try_migrating: turns::try_migrating::<O>,
+            check_post: crate::durable::posts::fitness::check::<O>,
         })
     }
 

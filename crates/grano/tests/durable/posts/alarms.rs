@@ -181,11 +181,11 @@ async fn one_whose_change_cannot_be_saved_blocks_no_other() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_that_fails_panics_or_fits_no_method_blocks_no_other() -> Result<()> {
+async fn one_that_fails_panics_or_is_invalid_blocks_no_other() -> Result<()> {
     let (_network, carol, ..) = linked().await?;
     let (bureau, time) = (carol.bureau().await, carol.time_in(DAY));
     try_join_all(["one", "fail", "panic", "two"].map(|text| bureau.remind(time, text, false))).await?;
-    bureau.post_by_name("renamed", vec![]).await?;
+    bureau.post_by_name("remind_once", vec!["".into(), Value::of(&time)?, 0.into()]).await?;
     carol.skip(2 * DAY);
     sleep(A_WHILE).await;
     let (returned, rung): (Vec<_>, Vec<_>) =
@@ -193,7 +193,7 @@ async fn one_that_fails_panics_or_fits_no_method_blocks_no_other() -> Result<()>
     assert_eq!((returned.join(", "), rung.join(", ")), ("returned panic".into(), "one, fail, two".into()));
     assert_eq!(
         carol.failures().await,
-        [("renamed".into(), ErrorKind::Invalid), ("note".into(), ErrorKind::Failed)]
+        [("remind_once".into(), ErrorKind::Invalid), ("note".into(), ErrorKind::Failed)]
     );
     Ok(())
 }
@@ -243,7 +243,7 @@ async fn alarms_ring_once_while_their_ledger_moves_away_and_back() -> Result<()>
 }
 
 #[tokio::test(start_paused = true)]
-async fn none_passes_one_whose_sharer_is_silent() -> Result<()> {
+async fn none_of_its_callers_passes_one_whose_sharer_is_silent() -> Result<()> {
     for outage in [A_WHILE, 3 * A_WHILE] {
         let (network, carol, dave, _) = linked().await?;
         let time = dave.time_in(DAY);
@@ -254,7 +254,7 @@ async fn none_passes_one_whose_sharer_is_silent() -> Result<()> {
         network.set_date(&dave.node, time);
         sleep(outage).await;
         network.heal();
-        dave.assert_notes(&["unlock", "lock", "other"]).await;
+        dave.assert_notes(&["other", "unlock", "lock"]).await;
     }
     Ok(())
 }
@@ -397,7 +397,8 @@ async fn one_that_a_later_alarm_has_passed_comes_back_and_does_not_ring_when_it_
     let (network, mut carol, _dave, _) = linked().await?;
     let (hers, his, guest) = (carol.share().await?, carol.share().await?, network.peer().await);
     guest.open::<Bureau>(&hers).remind(carol.time_in(DAY), "first", false).await?;
-    guest.open::<Bureau>(&his).remind(carol.time_in(2 * DAY), "second", false).await?;
+    guest.open::<Bureau>(&hers).remind(carol.time_in(2 * DAY), "second", true).await?;
+    guest.open::<Bureau>(&his).remind(carol.time_in(2 * DAY), "his", false).await?;
     guest.open::<Bureau>(&hers).remind(carol.time_in(3 * DAY), "third", false).await?;
     carol.restart(Site::copy_aside).await?;
     carol.share().await?;
@@ -407,7 +408,7 @@ async fn one_that_a_later_alarm_has_passed_comes_back_and_does_not_ring_when_it_
     carol.peer.reopen(his.grant_id()).await?;
     sleep(6 * A_WHILE).await;
     carol.peer.reopen(hers.grant_id()).await?;
-    carol.assert_notes(&["second", "returned first", "third"]).await;
+    carol.assert_notes(&["his", "second", "returned first", "third"]).await;
     Ok(())
 }
 

@@ -133,7 +133,13 @@ macro_rules! release {
 
 release!(first, {});
 release!(urgent, { is_urgent });
-release!(migrating, #[data(version = 2, since = 1)] { is_urgent });
+release!(
+    migrating,
+    #[data(version = 2, since = 1)]
+    {
+        is_urgent
+    }
+);
 
 async fn run_for_days(network: &Network, builder: NodeBuilder) -> Result<Node> {
     let node = network.node(builder).await?;

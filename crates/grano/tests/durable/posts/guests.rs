@@ -165,7 +165,8 @@ async fn a_bot_calls_in_her_name_and_its_alarm_ends_with_her_login() -> Result<(
     for is_logged_out in [false, true] {
         let (network, day) = (Network::new(), Duration::from_secs(86_400));
         let (alice, bot) = (Holder::new(&network, "alice").await?, Holder::new(&network, "bot").await?);
-        let (client, login) = (network.peer().await, alice.peer.log_in(alice.ticket.grant_id(), 9 * day).await?);
+        let (client, login) =
+            (network.peer().await, alice.peer.log_in(alice.ticket.grant_id(), 9 * day).await?);
         client.open::<Account>(&bot.ticket).deposit_in(client.open::<Account>(login.ticket())).await?;
         if is_logged_out {
             alice.peer.revoke(login.id()).await?;

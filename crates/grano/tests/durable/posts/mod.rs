@@ -5,6 +5,7 @@ mod faults;
 mod guests;
 mod kills;
 mod letters;
+mod repeats;
 
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
@@ -52,7 +53,7 @@ impl Bureau {
     pub fn note(&mut self, text: String) -> Result<(), &str> {
         let note = match &*text {
             "whose" => format!("{:?}", grano::grant()),
-            "may mint" => grano::access().is_ok().to_string(),
+            "may mint" => grano_vat::turn::membranes().is_ok().to_string(),
             "too large" => "x".repeat(9 << 20),
             _ => text,
         };

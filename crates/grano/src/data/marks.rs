@@ -1,0 +1,42 @@
+//! Notes where a call's arguments have sets and keys, which its bytes do not show.
+
+use std::cell::RefCell;
+
+use crate::CallKey;
+
+pub(crate) enum Mark {
+    Set,
+    Key(CallKey),
+}
+
+thread_local! {
+    /// By address, while somebody wants them.
+    static NOTED: RefCell<Option<Vec<(usize, Mark)>>> = const { RefCell::new(None) };
+}
+
+/// For the value that `input` begins with.
+pub(crate) fn note(input: &[u8], mark: impl FnOnce() -> Mark) {
+    NOTED.with_borrow_mut(|noted| noted.as_mut().map(|it| it.push((input.as_ptr().addr(), mark()))));
+}
+
+/// Takes those of the message that this thread is about to read.
+pub(crate) struct Marks(usize);
+
+impl Marks {
+    pub fn take_in(message: &[u8]) -> Self {
+        NOTED.set(Some(Vec::new()));
+        Self(message.as_ptr().addr())
+    }
+
+    /// Each with its place in that message.
+    pub fn finish(self) -> impl Iterator<Item = (usize, Mark)> {
+        let start = self.0;
+        NOTED.take().into_iter().flatten().map(move |(address, mark)| (address.wrapping_sub(start), mark))
+    }
+}
+
+impl Drop for Marks {
+    fn drop(&mut self) {
+        NOTED.set(None);
+    }
+}
