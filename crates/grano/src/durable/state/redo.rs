@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use grano_ledger::{Batch, MAX_BATCH};
-use grano_vat::{Error, Result};
+use grano_vat::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::durable::leadership::term::LeaderTerm;
@@ -135,9 +135,10 @@ impl Log {
 pub fn check_size(size: usize) -> Result<()> {
     match size {
         ..=LARGEST => Ok(()),
-        _ => Err(Error::failed(format!(
-            "{size} bytes in one row, or outside tables, are over the ledger's limit of {LARGEST}"
-        ))),
+        _ => Err(Error::new(
+            ErrorKind::Invalid,
+            format!("{size} bytes in one row, or outside tables, are over the ledger's limit of {LARGEST}"),
+        )),
     }
 }
 

@@ -185,7 +185,7 @@ async fn one_that_fails_panics_or_is_invalid_blocks_no_other() -> Result<()> {
     let (_network, carol, ..) = linked().await?;
     let (bureau, time) = (carol.bureau().await, carol.time_in(DAY));
     try_join_all(["one", "fail", "panic", "two"].map(|text| bureau.remind(time, text, false))).await?;
-    bureau.post_by_name("remind_once", vec!["".into(), Value::of(&time)?, 0.into()]).await?;
+    bureau.post_by_name("remind_once", vec!["".into(), grano::Value::of(&time)?, 0.into()]).await?;
     carol.skip(2 * DAY);
     sleep(A_WHILE).await;
     let (returned, rung): (Vec<_>, Vec<_>) =
