@@ -18,7 +18,11 @@ Fallbacks and posts for at once do not wait for a timed alarm.
 **Cost.** A silent sharer stops the object's later alarms until she answers or the host revokes her grant. So a guest can do that on purpose, with a node of her own. She could already take all of the object's room for alarms.
 If her reference came through no grant of the host's, only deleting the object ends the wait.
 
-**Tests.** `none_passes_one_whose_sharer_is_silent`, `one_whose_sharer_is_away_waits_and_so_do_later_ones`, `a_hosts_revocation_ends_the_wait_for_a_silent_sharer`.
+**Tests.** `none_of_its_callers_passes_one_whose_sharer_is_silent`, `one_whose_sharer_is_away_waits_and_so_do_later_ones`, `a_hosts_revocation_ends_the_wait_for_a_silent_sharer`.
 
 **After a restore.** 3.43's fix passed an alarm whose grant was left closed, so that rang late if the grant was reopened after all. It is now given up just before a later one rings, as a letter is.
 The prototype gave it up for any other alarm, also for a fallback, which keeps no order with it. One that nothing has passed still waits. The test is `one_that_a_later_alarm_has_passed_comes_back_and_does_not_ring_when_it_is_reopened`.
+
+**A guest stopped the owner's alarms.** A model showed that cost on real processes: the node stayed ready, and nothing rang. Ordering by each alarm's own access would have brought the unlocked door back, since `lock` is outright.
+So an alarm now stores which grants its *setter* came through, also if it is outright, and waits only behind those with the same. An outright alarm of an earlier format waits behind all, as it was promised.
+It costs a pass over the waiting alarms each time that another rings. The test is `a_guest_whose_sharer_is_away_holds_up_only_his_own_alarms`.
