@@ -10,4 +10,4 @@
 
 **Test.** `what_a_listing_has_left_out_on_a_strangers_word_never_opens_again` and `a_silent_stranger_does_not_keep_a_user_from_revoking_what_is_under_her_account`, in `access/listings.rs`.
 
-**Cost.** A listing may write. A parent's restore no longer brings back a child that a listing has seen ended, where before only the hourly sweep did that. A save through a login takes two writes at its host.
+**Cost.** A listing may write. A parent's restore no longer brings back a child that a listing has seen ended, where before only the hourly sweep did that. A save through a login takes two writes at its host. At first they ran in turn, and the test that counts a share's writes caught that. The first now runs beside the holder's own.

@@ -4,6 +4,8 @@
 //! spreads to whatever comes out of its reference as any share does, and crosses to another node with no round trip.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -25,6 +27,8 @@ pub(crate) struct Limiting {
     limit: Limit,
     _charge: Box<dyn Send + Sync>,
     listing: OnceLock<Listing>,
+    /// See [`Gates::note_neighbours_crossing`].
+    ties_neighbours: AtomicBool,
 }
 
 /// An expiry as records hold it. It is made once for its gate, and only copied after that.
@@ -71,7 +75,12 @@ impl Gate {
         let expires = if let Limit::Until(end) = limit { Some(end) } else { None };
         let mut gate = Gate::open(GateSpec { is_membrane: true, expires, ..GateSpec::default() }, None);
         let _charge = Box::new(tab.map(|it| it.charge(LIMIT_BYTES)));
-        gate.purpose = Some(Box::new(Purpose::Limit(Limiting { limit, _charge, listing })));
+        gate.purpose = Some(Box::new(Purpose::Limit(Limiting {
+            limit,
+            _charge,
+            listing,
+            ties_neighbours: false.into(),
+        })));
         Arc::new(gate)
     }
 
@@ -154,6 +163,22 @@ impl Gates {
     /// This set under `limits` too.
     pub fn limited(&self, limits: &[Limit], vat: &Arc<Vat>) -> Result<Gates> {
         self.union(&self.gates_for(limits, Some(vat), None)?)
+    }
+
+    fn expiries(&self) -> impl Iterator<Item = &Limiting> {
+        self.iter().filter(|gate| gate.role().is_none()).filter_map(|gate| gate.limiting())
+    }
+
+    /// Another tenant's object has gone out through this membrane, and only this node can tell when it comes back.
+    /// A grant would end that reference if the two were parted. Mere limits do not, so they must not follow such a move.
+    pub(crate) fn note_neighbours_crossing(&self) {
+        if self.iter().all(|gate| gate.limit().is_some()) {
+            self.expiries().for_each(|it| it.ties_neighbours.store(true, SeqCst));
+        }
+    }
+
+    pub(crate) fn ties_neighbours(&self) -> bool {
+        self.expiries().any(|it| it.ties_neighbours.load(SeqCst))
     }
 
     /// Its earliest expiry, for a record.

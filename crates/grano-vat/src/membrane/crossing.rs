@@ -200,7 +200,10 @@ impl Membrane {
                 match kind {
                     // Whoever gets it here could pass the offer on to its host.
                     Kind::Remote(_) => self.offer(end, guard, gates, is_echo && to.is_none()),
-                    _ => gain(),
+                    _ => {
+                        self.gates.note_neighbours_crossing();
+                        gain()
+                    }
                 }
             }
         }

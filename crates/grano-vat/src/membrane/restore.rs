@@ -174,9 +174,9 @@ fn split_guard(guard: &[u8]) -> Result<(Vec<u8>, Vec<Proof>, Vec<Limit>)> {
     Ok((named, proofs, roles))
 }
 
-/// The innermost gates, except roles, which go by value.
+/// The innermost gates, except limits, which go by value.
 fn nameable(gates: &Gates) -> impl Iterator<Item = &Arc<Gate>> {
-    gates.innermost().into_iter().filter(|gate| gate.role().is_none())
+    gates.innermost().into_iter().filter(|gate| gate.limit().is_none())
 }
 
 /// A reference that went out through the membrane by which it is coming in.
@@ -190,13 +190,15 @@ impl Membrane {
     /// `None` if no object of another node has gone out through it.
     fn seal(&self, object: Identity, note: &Note) -> Option<[u8; 16]> {
         let mut names = nameable(&self.gates).map(name_of).collect::<Option<Vec<_>>>()?;
+        // What has only limits from this membrane outlasts a restart here, so it must still be known after one.
+        let expiry = self.gates.lasting_expiry(&self.peer.vat).map(|it| (it.date, it.id));
         let mut roles = Vec::from_iter(self.gates.roles());
         names.sort_unstable();
         roles.sort_unstable();
         let mut hasher = blake3::Hasher::new_keyed(&self.peer.derive_secret("grano/4/note"));
         let (mut seal, by) = ([0; 16], self.object.filter(|_| Rule::RestoreToGiverOnly.holds()));
         let (of_membrane, of_all) = seal.split_at_mut(MEMBRANE_SEAL);
-        hasher.update(&encode(&(names, roles, object))).finalize_xof().fill(of_membrane);
+        hasher.update(&encode(&(names, roles, expiry, object))).finalize_xof().fill(of_membrane);
         hasher.update(&encode(&(by, &note.guard, &note.inherited))).finalize_xof().fill(of_all);
         Some(seal)
     }
@@ -303,7 +305,7 @@ impl Membrane {
             Kind::Remote(remote) => {
                 // Most membranes let nothing of another node's out, and those take no lock here.
                 let newest = self.gates.iter().next()?;
-                if newest.role().is_none() {
+                if newest.limit().is_none() {
                     name_of(newest)?;
                 }
                 let note = &remote.session.vat.lock().note_of(remote.import())?;

@@ -148,6 +148,9 @@ impl Cap {
         let Kind::Gated(own) = &self.0 else { return Err(grano_proto::moved()) };
         let mut past = first_giver.map_or(Past::Unknown, Past::Bare);
         for Crossed { before, peer, by, through } in crossed.into_iter().rev() {
+            if self.hosted().is_some_and(|(_, host)| host.key != peer) {
+                through.note_neighbours_crossing();
+            }
             let was = Cap::behind(&own.object, past, own.gates.union(&before)?);
             past = was.record(Place::Here { peer, by, through, guard: Gates::default() }, None);
         }
@@ -172,8 +175,13 @@ impl Peer {
     ) -> Holders {
         let (mut left, is_alone) =
             (Vec::new(), self.has_followers.load(SeqCst) && self.vat.lock().host.moves_alone(self.id));
-        let mut seal =
-            |holder, cap: &Cap| if is_alone && cap.needs_neighbour() { None } else { seal(holder, cap) };
+        let mut seal = |holder, cap: &Cap| {
+            if is_alone && (cap.needs_neighbour() || cap.gates().ties_neighbours()) {
+                None
+            } else {
+                seal(holder, cap)
+            }
+        };
         if self.has_followers.load(SeqCst) {
             let mut next = self.vat.lock().followers_of(self.id);
             while let Some(followers) = { next(&mut self.vat.lock()) } {

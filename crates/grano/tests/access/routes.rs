@@ -11,6 +11,8 @@ use crate::{HOUR, MINUTE};
 #[derive(Clone, Copy, Debug)]
 enum Route {
     Ticket,
+    /// Its revocation ends nothing that has come out, so only an expiry is tried.
+    FirstContact,
     Reshare,
     Login,
     /// Out of another folder, which is on this node.
@@ -73,6 +75,7 @@ async fn hand_out(site: &Site, dave: &Peer, route: Route) -> Result<(Ticket, &'s
     let ticket = site.mint(dave, "folder", |it| it).await?;
     let opened = match route {
         Route::Ticket => ticket.clone(),
+        Route::FirstContact => site.mint(dave, "folder", Mint::first_contact).await?,
         Route::Reshare => share(&site.open(&ticket).await?).await?,
         Route::Login => dave.log_in(ticket.grant_id(), HOUR).await?.into_ticket(),
         Route::Through(node) => {
@@ -118,7 +121,11 @@ async fn run(route: Route, (node, host): (usize, &str), limit: Limit, change: Ch
     }
     has_its_identity &= Ref::identity(&page).await? == identity;
     let (reads, writes) = (page.read().await.is_ok(), page.add("a line").await.is_ok());
-    let is_put_back = folder.put("final", &page).await.is_ok();
+    let mut is_put_back = folder.put("final", &page).await.is_ok();
+    // A page that outlasts its folder's move may be refused, since only the old node could take its expiry off.
+    if !is_put_back && matches!((route, change), (Route::FirstContact, Change::MoveFolder)) {
+        is_put_back = folder.put("final", folder.get("draft").await?).await.is_ok();
+    }
 
     match limit {
         Limit::Expiry | Limit::Expiries => sleep(MINUTE * 4 / 5).await,
@@ -139,7 +146,8 @@ async fn run(route: Route, (node, host): (usize, &str), limit: Limit, change: Ch
 async fn compare(route: Route) -> Result<()> {
     let mut wrong = Vec::new();
     for place in [(0, "dave"), (0, "carol"), (1, "carol")] {
-        for limit in [Limit::None, Limit::Viewer, Limit::Expiry, Limit::Expiries] {
+        let limits = [Limit::None, Limit::Viewer, Limit::Expiry, Limit::Expiries];
+        for limit in limits.into_iter().skip(if let Route::FirstContact = route { 2 } else { 0 }) {
             for change in [Change::None, Change::Restart, Change::MoveFolder, Change::MovePage] {
                 let writes = limit != Limit::Viewer;
                 let owner_keeps_it = writes.then_some(true);
@@ -172,6 +180,7 @@ macro_rules! routes {
 
 routes! {
     by_a_ticket: Route::Ticket,
+    by_a_first_contact_ticket: Route::FirstContact,
     by_a_reshare: Route::Reshare,
     by_a_login: Route::Login,
     through_a_neighbours_folder: Route::Through(0),

@@ -11,6 +11,7 @@ use grano_vat::{
     BoxFuture, Call, Cap, Contact, Error, ErrorKind, Method, NO_ROOT, Payload, Result, Servant, turn,
 };
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use super::Stored;
 use super::open::unknown;
@@ -20,7 +21,7 @@ use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::node_bootstrap::arguments;
 use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::objects::serving;
-use crate::durable::posts;
+use crate::durable::{posts, task_error};
 use crate::tickets::requests::{CLOSED, SAVER, request};
 use crate::tickets::{Secret, Ticket};
 use crate::{Peer, data};
@@ -162,16 +163,23 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
 
     // A release waits for this, or it could pass an acceptance that is on its way.
     let offered = term.memory(tenant.space).shares.offers.lock(id).await;
-    let (peer, unwritten) = (tenant.peer()?, Mutex::new(Some((batch, place, offered, share))));
+    let listing = share.map(|share| {
+        let (host, term, (accept, accepted)) = (tenant.clone(), term.clone(), oneshot::channel());
+        let accepted = accepted.map(|it| it.map_err(|_| Error::failed("the offer was dropped")));
+        let writing = async move { host.write_share(&term, share, accepted).await };
+        (accept, tenant.services().runtime.spawn(writing))
+    });
+    let (peer, unwritten) = (tenant.peer()?, Mutex::new(Some((batch, place, offered, listing))));
     let accept = move |_| {
         let (tenant, term, unwritten) = (tenant.clone(), term.clone(), unwritten.lock().take());
         async move {
-            let (batch, place, offered, share) =
+            let (batch, place, offered, listing) =
                 unwritten.ok_or_else(|| Error::failed("it was accepted before"))?;
             let host = tenant.clone();
             let writing = async move {
-                if let Some(share) = share {
-                    host.write_share(&term, share).await?;
+                if let Some((accept, listed)) = listing {
+                    _ = accept.send(());
+                    listed.await.map_err(task_error)??;
                 }
                 term.write_in_turn(host.space, batch).await.map(|()| drop((place, offered)))
             };

@@ -185,20 +185,28 @@ impl Tenant {
         Ok(ListedShare { id, batch, place, bars, gates: gates.clone(), access: whole })
     }
 
-    /// Writes that grant. Only once this has returned may anything be saved under it.
+    /// Writes that grant while its holder records the offer, and keeps it only if she then accepts.
     ///
-    /// It is judged after it is listed, so whoever ends its login or bars it either stops it or can see it.
-    pub(super) async fn write_share(&self, term: &Arc<LeaderTerm>, share: ListedShare) -> Result<()> {
+    /// It is judged after it is listed, so whoever ends its login or bars it either stops it or can see it. Only once
+    /// this has returned may anything be saved under it.
+    pub(super) async fn write_share(
+        &self,
+        term: &Arc<LeaderTerm>,
+        share: ListedShare,
+        accepted: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let ListedShare { id, batch, place, bars, gates, access } = share;
-        // Its holder chooses when to accept.
-        gates.login_failure(term.core.now()).map_or(Ok(()), Err)?;
+        let logged_in = || gates.login_failure(term.core.now()).map_or(Ok(()), Err);
+        logged_in()?;
         term.write_in_turn(self.space, batch).await?;
         drop(place);
-        let unbarred = self.check_unbarred(term, &bars, &gates, &access).await;
-        let Err(why) = unbarred.and_then(|()| gates.login_failure(term.core.now()).map_or(Ok(()), Err))
-        else {
-            return Ok(());
+        let judging = async {
+            logged_in()?;
+            accepted.await?;
+            self.check_unbarred(term, &bars, &gates, &access).await?;
+            logged_in()
         };
+        let Err(why) = judging.await else { return Ok(()) };
         // It is not revoked, which would bar the login after a mere lack of an answer.
         self.end_for_good(term, vec![self.grant_key(id)]).await.and(Err(why))
     }
