@@ -35,7 +35,7 @@ A first try left `revocable_part` as it was, which made a claimed gate proven in
 `simulate --visitors` has holders keep a visitor's gates and put them on whatever they have, among the other deeds of the search for growing authority. 20,000 seeds pass, and each of the five rules about claims is caught within 600 when it is taken out.
 At first the holders also kept the references that the visitor had called. Those lead to their own objects, which an owner rightly gets back whole, so the search saw roles come off. They now keep only the gates.
 
-The simulator has no ledger. So `access/impostors.rs` plays the same game with real tenants, logins, saved guards and a restart, and judges `revoke_under`, `user()`, `path`, call keys, the quota and the tree.
+The simulator has no ledger. So `access/impostors.rs` plays the same game with real tenants, logins, saved guards and a restart, and judges `revoke_under`, `user()`, `path`, call keys, the quota and the tree. Its first seed found that `path` took every ancestor of another node's proven grant for proven. Now only a proven gate leaves its grant unmarked.
 
 ## What remains
 

@@ -128,7 +128,7 @@ async fn run(route: Route, (node, host): (usize, &str), limit: Limit, change: Ch
     }
 
     match limit {
-        Limit::Expiry | Limit::Expiries => sleep(MINUTE * 4 / 5).await,
+        Limit::Expiry | Limit::Expiries => sleep(MINUTE * 61 / 60).await,
         _ => assert!(site.find(revoker).await?.revoke(ticket.grant_id()).await?),
     }
     let owners = site.open(&owners).await?;

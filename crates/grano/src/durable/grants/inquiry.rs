@@ -69,8 +69,8 @@ pub struct Share {
     /// When it ends by itself. One of its parents may end sooner.
     #[serde(default)]
     pub expires: Option<SystemTime>,
-    /// On a path: a node other than its host's says that the call came through it. The call ends with it, but any node
-    /// that its holder has called could say the same. So never take such a grant for the caller's own.
+    /// On a path: this node has not seen its host put it on the reference. The call ends with it, but any node that its
+    /// holder has called could have added it. So never take such a grant for the caller's own.
     #[serde(default)]
     pub is_claimed: bool,
 }

@@ -26,22 +26,12 @@ impl Access {
         let tenant = Tenant::of(&self.peer)?;
         let (term, gates) = (tenant.serving().await?, self.all_gates()?);
         let access = tenant.save_access(&term, &gates).await?;
-        let mut proven = HashSet::<GrantId>::from_iter(access.proven.iter().map(|it| it.id));
         let mut path = tenant.path_to(&term, access.parents).await.map_err(ended_meanwhile)?;
-        // Whatever a proven grant was minted under, one that is only claimed here stays so.
-        let mut claimed = HashSet::<u128>::from_iter(gates.iter().map(Gate::grant));
         // Another node could give a gate of its own the id of one of this node's.
-        let is_namesake =
-            |gate: &Arc<Gate>| gate.is_held() && gates.iter().any(|it| it.spec().tag == gate.grant());
-        gates
-            .proven()
-            .iter()
-            .filter(|gate| !is_namesake(gate))
-            .for_each(|gate| _ = claimed.remove(&gate.grant()));
-        for share in path.iter_mut().rev() {
-            share.is_claimed = !proven.contains(&share.id) || claimed.contains(&share.id.gate_tag());
-            proven.extend(share.parents.iter().filter(|_| !share.is_claimed));
-        }
+        let here: HashSet<_> = gates.iter().map(|gate| gate.spec().tag).collect();
+        let proven = gates.proven().iter().filter(|gate| !gate.is_held() || !here.contains(&gate.grant()));
+        let proven: HashSet<_> = proven.map(Gate::grant).collect();
+        path.iter_mut().for_each(|share| share.is_claimed = !proven.contains(&share.id.gate_tag()));
         Ok(path)
     }
 }
