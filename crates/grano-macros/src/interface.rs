@@ -184,13 +184,14 @@ fn argument(Param { ident, ty, is_serde, .. }: &Param) -> (TokenStream, TokenStr
 /// A statement that returns true if one of its arguments or its result can hold a reference.
 fn passes_references(Method { cfg, params, output, .. }: &Method) -> TokenStream {
     let types = params.iter().filter(|param| !param.is_serde).map(|param| types::owned(&param.ty));
-    let types = types.chain([output.value.clone()]);
+    let shape = |ty| quote!(::grano::glue::data::shape::Held::<#ty>(::core::marker::PhantomData).shape());
+    let (arguments, result) = (types.map(shape), shape(output.value.clone()));
     quote! {
         #(#cfg)*
         {
-            #(if ::grano::glue::data::shape::Held::<#types>(::core::marker::PhantomData).shape().may_hold_references() {
+            if #(#arguments.may_bring_references() ||)* #result.may_hold_references() {
                 return true;
-            })*
+            }
         }
     }
 }

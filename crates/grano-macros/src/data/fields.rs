@@ -276,6 +276,7 @@ pub fn struct_shape(
                 inline: &[#(#inline),*],
                 has_rest: #has_rest,
                 has_unsaved: #has_unsaved,
+                ends_at_restart: false,
                 unsaved: &[#(|| {
                     #[allow(unused_imports)]
                     use __s::NotData as _;

@@ -51,6 +51,8 @@ pub struct Tenure {
     pub(crate) shutters: AtomicU32,
     /// A move has made its cut.
     has_stopped_work: AtomicBool,
+    /// See [`Tenure::end_following`].
+    pub(crate) has_made_passes: AtomicBool,
     /// Each [`Errand`] is a copy.
     errands: Arc<()>,
     /// So is each loan, until its holder can start nothing through it, and each flow of notices until none can start.

@@ -31,6 +31,13 @@ pub(crate) struct Lifetime {
     _errand: Errand,
 }
 
+impl Tenure {
+    /// Completes at a move's cut, or at its end.
+    pub async fn until_cut(&self) {
+        until(&self.changed, || self.has_stopped_work() || self.is_ended()).await;
+    }
+}
+
 impl Turn {
     #[inline]
     pub(crate) fn lifetime(&self) -> Option<Lifetime> {
@@ -49,7 +56,7 @@ impl Lifetime {
     /// Runs the method up to its first wait in any case, since it counts as started.
     pub async fn limit(self, mut method: BoxFuture<'static>) {
         let tenure = self.tenure.clone();
-        let mut end = pin!(until(&tenure.changed, || tenure.has_stopped_work() || tenure.is_ended()));
+        let mut end = pin!(tenure.until_cut());
         let mut has_begun = false;
         let is_cut_short = poll_fn(|cx| {
             if has_begun && end.as_mut().poll(cx).is_ready() {

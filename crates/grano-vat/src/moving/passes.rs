@@ -47,6 +47,13 @@ impl Gate {
     }
 }
 
+impl Tenure {
+    /// Call it before its tenant's passes are made. A later export will get none, so its holder must not count on one.
+    pub fn end_following(&self) {
+        self.has_made_passes.store(true, SeqCst);
+    }
+}
+
 impl Gates {
     fn fit_a_pass(&self) -> bool {
         let fits = |gate: &Arc<Gate>| gate.is_in_a_ledger() || gate.limit().is_some();
@@ -103,6 +110,12 @@ impl Cap {
                 && self.past().fits_a_pass()
                 && !self.needs_other_ledger()
         })
+    }
+
+    /// The same for one that is being exported.
+    #[inline]
+    pub(crate) fn name_for_new_holder(&self) -> Option<ObjectId> {
+        self.lasting_name().filter(|_| !self.gates().tenures().any(|it| it.has_made_passes.load(SeqCst)))
     }
 
     /// Whether this local reference came through another tenant's share. It follows only if that tenant comes along,

@@ -36,6 +36,8 @@ pub struct Shape {
     pub inline: &'static [&'static Shape],
     pub has_rest: bool,
     pub has_unsaved: bool,
+    /// It is in an [`UntilRestart`](crate::UntilRestart).
+    pub ends_at_restart: bool,
     /// What those fields hold, inside any standard containers.
     pub unsaved: &'static [Later],
     /// Whether a field that it does not write may hold references.
@@ -136,6 +138,7 @@ impl Shape {
             inline: &[],
             has_rest: false,
             has_unsaved: false,
+            ends_at_restart: false,
             unsaved: &[],
             keeps_references: || false,
         }
@@ -194,6 +197,11 @@ impl Shape {
     /// Whether there can be a reference in it, or it is of a type parameter that says nothing.
     pub fn may_hold_references(&'static self) -> bool {
         self.is(Self::CHANNEL.form) || self.holds_references(&AtomicU8::new(0))
+    }
+
+    /// The same for an argument, which may also bring a reference as a ticket.
+    pub fn may_bring_references(&'static self) -> bool {
+        self.may_hold_references() || self.finds(|shape| shape.is("ticket"))
     }
 
     /// Whether an unsaved field at any depth may hold a channel, a shared lock or the like.

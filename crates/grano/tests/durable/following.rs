@@ -70,9 +70,13 @@ impl Diary {
         grano::Reply::later(std::future::pending())
     }
 
-    /// Saves for ever.
-    pub async fn toil(this: &This<Self>) -> Result<()> {
-        for number in 0.. {
+    pub fn has(&self, who: String, number: u32) -> bool {
+        self.lines.contains(&(who, number))
+    }
+
+    /// Takes two steps or more each moment, and waits for none of their saves.
+    pub async fn toil(this: &This<Self>, steps: u32) -> Result<()> {
+        for number in 0..steps {
             let step = this.update(move |diary| diary.write("toil".into(), number));
             let _ = tokio::time::timeout(MOMENT / 4, step).await;
             sleep(MOMENT / 4).await;
@@ -177,7 +181,7 @@ impl Ring {
         let contact =
             |at: usize| Contact { key: self.keys[at % 3].public(), hints: vec!["test.invalid:1".into()] };
         let others = [contact(index + 1), contact(index + 2)];
-        let builder = cutting::register(listeners::register(Node::builder()))
+        let builder = spared::register(cutting::register(listeners::register(Node::builder())))
             .saved::<Diary>()
             .follows::<Diary>()
             .allow_saved_refs::<Diary>()
@@ -474,6 +478,25 @@ impl Giving {
     }
 }
 
+#[derive(Default, Data)]
+struct Vague {
+    _listeners: grano::UntilRestart<Vec<grano::Value>>,
+}
+
+#[grano::object]
+impl Vague {
+    pub fn ping(&self) {}
+}
+
+/// It could keep its listener in a task.
+#[derive(Default, Data)]
+struct Inviting {}
+
+#[grano::object]
+impl Inviting {
+    pub fn subscribe(&self, _listener: Option<grano::Ticket>) {}
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_saved_type_follows_by_default_only_if_it_can_have_no_listener() -> Result<()> {
     async fn follows<T: grano::Savable + Default>(
@@ -490,6 +513,8 @@ async fn a_saved_type_follows_by_default_only_if_it_can_have_no_listener() -> Re
     assert!(!follows::<Giving>(|it| it).await?);
     assert!(!follows::<Forgetful>(|it| it).await?);
     assert!(!follows::<Receptive>(|it| it).await?);
+    assert!(!follows::<Vague>(|it| it).await?);
+    assert!(!follows::<Inviting>(|it| it).await?);
     assert!(follows::<Receptive>(|it| it.follows::<Receptive>()).await?);
     Ok(())
 }

@@ -32,12 +32,13 @@ const LEDGER: &str = "ledger";
 const ADDRESSES: &str = "addresses";
 const BULK: &str = "bulk";
 const FORGET: &str = "forget";
+const DELIVERS: &str = "delivers";
 const FOLLOW: &str = "follow";
 const RENEW: &str = "renew";
 const LACKS_TENANT: &str = "lacks_tenant";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 21] = [
+const METHODS: [&str; 22] = [
     FLEET,
     GREET,
     ANNOUNCE,
@@ -49,6 +50,7 @@ const METHODS: [&str; 21] = [
     SERVED_BY,
     BULK,
     FORGET,
+    DELIVERS,
     FOLLOW,
     RENEW,
     REMOVE,
@@ -83,6 +85,11 @@ pub(crate) fn addresses_call(member: PublicKey) -> Payload {
 /// From the member that serves to a keeper: this peer was removed. Replies once nothing that it sent from there can start.
 pub(in crate::durable) fn forget_call(home: PublicKey, peer: PublicKey) -> Payload {
     request(FORGET, &[&home.0, &peer.0])
+}
+
+/// From the member that serves to a keeper. Replies whether anything that this peer has sent from there may yet start.
+pub(in crate::durable) fn delivers_call(home: PublicKey, peer: PublicKey) -> Payload {
+    request(DELIVERS, &[&home.0, &peer.0])
 }
 
 /// From a home to a keeper: remove this peer. Replies with the outcome, or `None` if the keeper does not serve.
@@ -145,13 +152,24 @@ impl NodeBootstrap {
         data::encode(&bytes::Bytes::from(records::to_bytes(&found)))
     }
 
-    async fn forget(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
-        let [home, peer] = arguments(&call)?;
+    /// The arguments of a member's call about one of a kept ledger's peers.
+    fn guest(&self, from: Option<PublicKey>, call: &Payload) -> Result<(Arc<Group>, PublicKey)> {
+        let [home, peer] = arguments(call)?;
         let group = self.groups.get(&PublicKey(fixed(home)?)).filter(|group| !group.is_own());
         let group = group.filter(|group| from.is_some_and(|caller| stays::is_member(group, caller)));
-        let group = group.ok_or_else(not_a_member)?;
-        group.forget_moved(PublicKey(fixed(peer)?)).await;
+        Ok((group.ok_or_else(not_a_member)?, PublicKey(fixed(peer)?)))
+    }
+
+    async fn forget(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
+        let (group, peer) = self.guest(from, &call)?;
+        group.forget_moved(peer).await;
         data::encode(&())
+    }
+
+    fn delivers(&self, from: Option<PublicKey>, call: &Payload) -> Result<Payload> {
+        let (group, peer) = self.guest(from, call)?;
+        // In the order in which it passes from one to the other.
+        data::encode(&(group.peers().iter().any(|it| it.key() == peer) || stays::delivers_for(&group, peer)))
     }
 
     fn renew(&self, from: Option<PublicKey>, call: &Payload) -> Result<Payload> {
@@ -302,6 +320,7 @@ impl Servant for NodeBootstrap {
             call.responder.reply(match METHODS[call.method as usize] {
                 LEDGER => self.ledger(from, call.payload).await,
                 FORGET => self.forget(from, call.payload).await,
+                DELIVERS => self.delivers(from, &call.payload),
                 REMOVE => self.remove(from, call.payload).await,
                 VOUCH => Self::vouch(call.payload).await,
                 ROOM => self.room(from, &call.payload),

@@ -19,12 +19,12 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use grano_ledger::{Batch, GroupStatus};
 use grano_vat::{Contact, LONGEST_LAPSE, Payload, Peer, PublicKey, Result, Time};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout, timeout_at};
 
 use crate::data;
 use crate::durable::leadership::group::Group;
 use crate::durable::leadership::loans::longest_loan;
-use crate::durable::leadership::node_bootstrap::{follow_call, forget_call, renew_call};
+use crate::durable::leadership::node_bootstrap::{delivers_call, follow_call, forget_call, renew_call};
 use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::moves::report_losses;
 use crate::durable::records::Space;
@@ -32,6 +32,9 @@ use crate::durable::{Durable, contact, records};
 use crate::tickets::address::Notice;
 
 const RENEW_EVERY: Duration = Duration::from_millis(250);
+
+/// How long a move waits for the keepers to say that they deliver nothing of its tenant's.
+const FOR_KEEPERS: Duration = Duration::from_millis(500);
 
 /// How long the other members' word that they have stopped goes on renewing a lease.
 const DESERTED: Duration = Duration::from_secs(52);
@@ -93,15 +96,47 @@ pub(in crate::durable) async fn before_dropping(group: &Group, keeper: PublicKey
     Ok(())
 }
 
+pub(in crate::durable) fn delivers_for(group: &Group, key: PublicKey) -> bool {
+    group.moved_peers().iter().any(|peer| peer.key() == key && peer.may_still_deliver())
+}
+
+/// Whether each keeper that may have a lease says that it has nothing of this tenant's to deliver. That stays so for
+/// the rest of the term.
+pub(in crate::durable) async fn have_keepers_finished(
+    group: &Group,
+    own: &LeaderTerm,
+    tenant: PublicKey,
+) -> bool {
+    let Some(node) = group.services.core.peer(&group.services.key) else { return false };
+    if own.stays_end(|key| *key != group.home) <= Instant::now()
+        || own.stays.lock().keys().any(|it| !is_member(group, *it))
+    {
+        return false;
+    }
+    let keepers = other_members(group).into_iter().filter(|member| member.key != group.home);
+    let asking =
+        keepers.map(|keeper| node.root_of(&keeper, keeper.key).call(delivers_call(group.home, tenant)));
+    let answers = timeout(FOR_KEEPERS, join_all(Vec::from_iter(asking))).await;
+    answers.is_ok_and(|all| all.into_iter().all(|it| it.and_then(data::decode::<bool>) == Ok(false)))
+}
+
 /// For how long after a tenant has left this term's ledger, and after each later renewal, what it has sent from its
 /// earlier hosts may start. `None` if nothing can.
-pub(in crate::durable) fn left_behind(group: &Group, own: &LeaderTerm) -> Option<Duration> {
+pub(in crate::durable) fn left_behind(
+    group: &Group,
+    own: &LeaderTerm,
+    have_keepers_finished: bool,
+) -> Option<Duration> {
     let (tenancy, now) = (own.tenancy.as_ref()?, Instant::now());
     let lease = longest_loan(own.longest_lease(&own.core));
-    let here = group.moved_peers().iter().any(|peer| peer.key() == tenancy.key && peer.may_still_deliver());
-    // A keeper may hear that the others have stopped before it hears of the move.
+    let here = delivers_for(group, tenancy.key);
     let at_keepers = own.stays_end(|key| *key != group.home).duration_since(now);
-    let at_keepers = (!at_keepers.is_zero()).then(|| lease.max(at_keepers + LONGEST_LAPSE + DESERTED));
+    let at_keepers = (!at_keepers.is_zero()).then(|| match have_keepers_finished {
+        // An earlier leader may have replaced one.
+        true => lease,
+        // A keeper may hear that the others have stopped before it hears of the move.
+        false => lease.max(at_keepers + LONGEST_LAPSE + DESERTED),
+    });
     let earlier = tenancy.arrival.stay.filter(|_| tenancy.may_have_old_stays());
     here.then_some(lease).max(at_keepers).max(earlier)
 }

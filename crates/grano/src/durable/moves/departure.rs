@@ -1,5 +1,7 @@
 //! The source's side of a move.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -50,6 +52,7 @@ pub(super) struct Departure {
     /// Its peer, once that forwards no more of its neighbours' calls.
     recalled: OnceLock<Arc<grano_vat::Peer>>,
     change: OnceLock<Change>,
+    have_keepers_finished: AtomicBool,
 }
 
 impl Durable {
@@ -78,8 +81,19 @@ pub(in crate::durable) async fn move_tenant(
     let watch = own.tenancy.clone().and_then(|tenancy| term.moves.watch(tenancy));
     let watch = watch.ok_or_else(|| invalid(format!("peer {name:?} is being moved already")))?;
     let mentions = Arc::new(Mutex::new(Mentions::new(tenant.space)));
-    let (recalled, change) = Default::default();
-    let departure = Arc::new(Departure { groups, to, tenant, term, own, watch, mentions, recalled, change });
+    let (recalled, change, have_keepers_finished) = Default::default();
+    let departure = Arc::new(Departure {
+        groups,
+        to,
+        tenant,
+        term,
+        own,
+        watch,
+        mentions,
+        recalled,
+        change,
+        have_keepers_finished,
+    });
     let outcome = departure.clone().run().await;
     if let Some(peer) = departure.recalled.get().filter(|_| outcome.is_err()) {
         peer.resume_far_calls();
@@ -97,6 +111,8 @@ impl Departure {
         };
         let preparing = async {
             self.copy(attempt).await?;
+            let have_finished = stays::have_keepers_finished(group, &self.own, self.tenant.key).await;
+            self.have_keepers_finished.store(have_finished, Relaxed);
             let _ = self.change.set(self.term.begin_change_of_tenants()?);
             // No removal comes between the cut and the decision.
             let name = group.names.lock(name.clone()).await;
@@ -229,7 +245,10 @@ impl Departure {
         attempt.reach(Step::Evicted).await;
 
         let lent = is_lent.then(|| own.longest_lease(&term.core));
-        let gone = Gone { lent, stay: stays::left_behind(&tenant.group, own) };
+        let gone = Gone {
+            lent,
+            stay: stays::left_behind(&tenant.group, own, self.have_keepers_finished.load(Relaxed)),
+        };
         away.word = Some((attempt, gone));
         let commit = term.write_regardless(away.leaving(&tenant.name, &tenant.key))?;
         attempt.reach(Step::GoneQueued).await;

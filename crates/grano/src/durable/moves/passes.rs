@@ -166,6 +166,7 @@ impl Tenant {
         cut: &mut Cut,
     ) -> Holders {
         let (cipher, mut count, mut named) = (cipher(host, &cut.id), 0, HashMap::new());
+        term.tenure.end_following();
         let holders = host.make_passes(parked, |holder, reference| {
             let name = |gates: &Gates| {
                 let access =
@@ -258,8 +259,10 @@ impl Tenant {
             });
         }
         let mut book = self.take_book(&term, &memory.passes).await?;
-        // Without the lease, even a refusal may be out of date.
-        let (Book::Taken(cuts), true) = (&mut *book, self.group.is_leased(&term)) else {
+        // Without the lease, even a refusal may be out of date. After a cut, the passes are for the next home.
+        let _errand = term.tenure.errand();
+        let is_serving = self.group.is_leased(&term) && !term.tenure.has_stopped_work();
+        let (Book::Taken(cuts), true) = (&mut *book, is_serving) else {
             return Err(moved());
         };
         let mut spend = |id, serial: u32| {

@@ -209,7 +209,8 @@ impl Tenant {
             return Err(late());
         }
         self.await_last_instance(term, name).await?;
-        // The next home may be about to make its own.
+        // A move waits until this instance is enrolled or given up, since the next home will make its own.
+        let _errand = term.tenure.errand();
         if term.tenure.has_stopped_work() {
             return Err(moved());
         }
@@ -224,7 +225,12 @@ impl Tenant {
         });
         let restoring = peer.spawn_own(restoring);
         let mut restoring = scopeguard::guard(restoring, Task::cancel);
-        let Some(restored) = within(&services.runtime, limit, &mut *restoring).await else {
+        let restored = tokio::select! {
+            biased;
+            restored = within(&services.runtime, limit, &mut *restoring) => restored,
+            () = term.tenure.until_cut() => return Err(moved()),
+        };
+        let Some(restored) = restored else {
             tracing::warn!(peer = self.name, object = %name, ?limit, "gave up on a restore");
             let origin = Origin::Abandoned(Instant::now());
             *slot = Some(Loaded { object: WeakCap::default(), gates: Vec::new(), origin });

@@ -87,8 +87,8 @@ impl Kinds {
         match SavedType::of::<O>(O::Interface::NAME) {
             Ok(saved) => {
                 self.register::<O>(Kind::Saved(saved.into()));
-                // A plain reference is in an `UntilRestart`.
-                let ends_at_restart = O::SHAPE.finds(|it| it.has_unsaved || it.is("reference"));
+                let ends_at_restart =
+                    O::SHAPE.finds(|it| it.has_unsaved || it.ends_at_restart || it.is("reference"));
                 let may_have_listeners = ends_at_restart || O::Interface::passes_references();
                 self.registered
                     .entry(O::Interface::NAME)

@@ -10,27 +10,47 @@ use super::stops::sending;
 use super::*;
 
 /// A database outside the nodes, with a row for each test and change.
-static BALANCES: Mutex<BTreeMap<String, u32>> = Mutex::new(BTreeMap::new());
+static ROWS: Mutex<BTreeMap<String, Row>> = Mutex::new(BTreeMap::new());
+
+#[derive(Default)]
+struct Row {
+    balance: u32,
+    instances: usize,
+    most_instances: usize,
+}
+
+fn with_row<R>(key: &str, work: impl FnOnce(&mut Row) -> R) -> R {
+    work(ROWS.lock().unwrap().entry(key.into()).or_default())
+}
+
+pub(super) fn instances_at_once(key: &str) -> usize {
+    with_row(key, |row| row.most_instances)
+}
 
 /// Caches its row, and writes it once more when it is dropped.
-struct Account {
+pub(super) struct Account {
     key: String,
     balance: u32,
 }
 
 impl Account {
     fn restore(key: &str) -> Result<Self> {
-        Ok(Self { key: key.into(), balance: BALANCES.lock().unwrap().get(key).copied().unwrap_or(0) })
+        with_row(key, |row| {
+            row.instances += 1;
+            row.most_instances = row.most_instances.max(row.instances);
+            Ok(Self { key: key.into(), balance: row.balance })
+        })
     }
 
     fn store(&self) {
-        BALANCES.lock().unwrap().insert(self.key.clone(), self.balance);
+        with_row(&self.key, |row| row.balance = self.balance);
     }
 }
 
 impl Drop for Account {
     fn drop(&mut self) {
         self.store();
+        with_row(&self.key, |row| row.instances -= 1);
     }
 }
 
@@ -82,7 +102,7 @@ pub(super) async fn an_old_instance_overwrites_nothing_that_the_next_has_confirm
         assert!(!slow.await.unwrap_err().did_not_run());
         drop(old);
         sleep(60 * SECOND).await;
-        assert_eq!(BALANCES.lock().unwrap()[&key], 100, "{change:?}");
+        assert_eq!((with_row(&key, |row| row.balance), instances_at_once(&key)), (100, 1), "{change:?}");
     }
     Ok(())
 }
@@ -134,7 +154,7 @@ impl Ring {
                 Vec::from_iter((0..3).map(|number| tokio::spawn(callers.write("caller", number))))
             }
             Hindrance::LongCall | Hindrance::SecondMove => vec![tokio::spawn(callers.never())],
-            Hindrance::LateSave => vec![tokio::spawn(callers.toil())],
+            Hindrance::LateSave => vec![tokio::spawn(callers.toil(u32::MAX))],
             Hindrance::SilentReader => {
                 callers.stall(1_500).await?;
                 let scans = (0..60).map(|_| callers.scan(500_000usize));

@@ -62,3 +62,20 @@ async fn a_drain_that_begins_at_any_step_of_a_move_at_either_end_loses_nothing()
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_after_a_restart_and_a_move_waits_long_only_for_a_keeper_that_was_silent() -> Result<()> {
+    for (is_silent, expected) in [(false, 0..20), (true, 60..90)] {
+        let mut it = Ring::start().await?;
+        it.there_and_back(Change::Restart).await?;
+        if is_silent {
+            it.network.isolate(it.node(2));
+        }
+        it.leave(Change::Move).await?;
+        it.network.heal();
+        let began = Instant::now();
+        assert!(it.node(1).remove_peer("carol").await?);
+        assert!(expected.contains(&began.elapsed().as_secs()), "{is_silent}: {:?}", began.elapsed());
+    }
+    Ok(())
+}

@@ -9,6 +9,8 @@ use tokio::time::timeout;
 use super::*;
 use crate::drains::Worker;
 
+mod crowded;
+
 #[derive(grano::Trace)]
 struct Pen(Ref<Diary>);
 
@@ -133,16 +135,33 @@ async fn mix(seed: u64, change: Change, losses: &mut Vec<String>) -> Result<()> 
     Ok(())
 }
 
+fn seeds(usual: &str) -> std::ops::Range<u64> {
+    let seeds = std::env::var("GRANO_WALKS").unwrap_or(usual.into());
+    let (first, end) = seeds.split_once("..").expect("it is a range");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
 #[tokio::test(start_paused = true)]
 async fn each_message_starts_once_and_in_order_or_is_counted() -> Result<()> {
-    let seeds = std::env::var("GRANO_WALKS").unwrap_or("56001..56002".into());
-    let ((first, end), mut losses) = (seeds.split_once("..").expect("it is a range"), Vec::new());
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    let mut losses = Vec::new();
+    for seed in seeds("56001..56002") {
         println!("seed {seed}");
         for change in CHANGES {
             mix(seed, change, &mut losses).await?;
         }
     }
     assert!(losses.is_empty(), "{losses:#?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_lose_nothing_whatever_holds_the_move_up_or_meets_it() -> Result<()> {
+    let mut faults = Vec::new();
+    for seed in seeds("0..12") {
+        let found = crowded::mix(seed).await?;
+        println!("seed {seed}: {found:#?}");
+        faults.extend(found);
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
     Ok(())
 }

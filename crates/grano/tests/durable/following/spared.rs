@@ -1,7 +1,26 @@
 //! A reference that has gone on taking messages during a hold gets its pass, and the next home honours it.
 
+use futures_util::future::{join_all, try_join_all};
+
 use super::stops::sending;
 use super::*;
+
+/// Its restore takes 6 s.
+#[derive(grano::Trace)]
+struct Sleeper;
+
+#[grano::object]
+impl Sleeper {
+    pub fn ping(&self) {}
+}
+
+pub(super) fn register(builder: grano::NodeBuilder) -> grano::NodeBuilder {
+    let restore = async |_, _| {
+        sleep(6 * SECOND).await;
+        Ok(Sleeper)
+    };
+    builder.restore_with(restore).follows::<Sleeper>()
+}
 
 #[tokio::test(start_paused = true)]
 async fn a_neighbours_reference_follows_though_his_other_one_has_ended() -> Result<()> {
@@ -59,4 +78,57 @@ async fn it_follows_though_the_ledger_takes_seconds_to_record_its_pass() -> Resu
     moved?;
     assert_eq!(diary.lines().await.map(|it| numbers_of(&it, "alice")), Ok(accepted));
     Ok(())
+}
+
+/// Idle references are bound 256 at a time, so these take 48 s.
+#[tokio::test(start_paused = true)]
+async fn references_whose_turn_comes_late_follow_a_second_move() -> Result<()> {
+    let mut it = Ring::start().await?;
+    let mut sleepers = Vec::new();
+    for batch in 0..8 {
+        let open = async |key: u32| {
+            it.alice.open::<Sleeper>(it.grant::<Sleeper>(&format!("{batch} {key}")).await?.ticket()).await
+        };
+        sleepers.extend(try_join_all((0..250).map(open)).await?);
+    }
+    it.leave(Change::Drain).await?;
+    sleep(32 * SECOND).await;
+    it.come_back(Change::Drain).await?;
+    sleep(90 * SECOND).await;
+    assert_eq!(Vec::from_iter(sleepers.iter().filter_map(Ref::failure)), []);
+    sleepers[0].ping().await
+}
+
+/// A task at the drained home hands the diary out all along. Each holder sends on it once.
+#[tokio::test(start_paused = true)]
+async fn a_reference_that_is_handed_out_after_the_passes_takes_no_message() -> Result<()> {
+    let it = Ring::start().await?;
+    let (carol, ticket) = (it.node(0).peer("carol").await?, it.grant::<Diary>("diary").await?.into_ticket());
+    let (own, _follower) = (carol.load::<Diary>("diary").await?, it.open(&it.bob, "diary").await?);
+    let mut holders = Vec::new();
+    for _ in 0..20 {
+        let holder = it.network.peer().await;
+        holders.push((give(&holder, &holder.host(Scribe), &carol).await?, holder));
+    }
+    it.slow_disks();
+    let giving = (0..).zip(&holders).map(async |(number, (scribe, _))| {
+        sleep(number * MOMENT / 4).await;
+        scribe.write(&own, number).await.ok().map(|()| number)
+    });
+    let (drained, accepted) = tokio::join!(it.leave(Change::Drain), join_all(giving));
+    drained?;
+    sleep(SECOND).await;
+    let mut started = numbers_of(&it.bob.open::<Diary>(&ticket).lines().await?, "scribe");
+    started.sort();
+    assert_eq!(started, Vec::from_iter(accepted.into_iter().flatten()));
+    Ok(())
+}
+
+struct Scribe;
+
+#[grano::object]
+impl Scribe {
+    pub fn write(&self, diary: Ref<Diary>, number: u32) -> Result<()> {
+        diary.oneway().write("scribe", number)
+    }
 }
