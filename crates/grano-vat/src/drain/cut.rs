@@ -119,7 +119,7 @@ impl Drain {
         let is_late = state.host.awake - self.scope(state).since >= LONGEST_COMMIT;
         // Each save has a time limit of its own, and no other node may serve while an old method runs.
         if self.has_errands() && !(is_late && self.extent.is_stop()) {
-            self.expect_more_sends();
+            self.expect_more_sends(state);
             return false;
         }
         let have_started = self.have_last_sends_started(state);
