@@ -41,4 +41,4 @@ The home and the keeper cannot talk, so one of the three must go. None of these 
 | 3, unseen | Put the restored state into the old object, or let tickets open that again | One side's changes vanish with no error. |
 | The pattern | Refuse that mint on a node with keepers | `mint_for(&grano::this(), ..)` is how a holder asks for a ticket, and most such objects are harmless in two copies. |
 
-So the third goes, as it does for a program that calls its restore function itself. That stays listed. A program that needs one instance hands out what the ticket opens.
+So the third goes, as it does for a program that calls its restore function itself. It was later [refused](bugs/6.65-two-instances.md#the-object-that-another-peer-holds) for types that do not allow it. A program that needs one instance hands out what the ticket opens.

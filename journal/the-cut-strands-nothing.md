@@ -33,3 +33,5 @@ The caller's answer is kept back when the method is dropped. If her reference fo
 
 - A restored object's `Drop` can write too, and ran whenever its last reference went. A move now drops those objects before it hands over.
 - With no wait for replies, any reply of over a chunk would have been interrupted. So an unsent reply keeps the hold open, as a running call does.
+- A restore that was under way at the cut would make an instance after that. It is given up, and a pass that is shown after a cut is kept for the next home.
+- Exports cannot stop following at the cut, since the last saves' replies carry some. They stop when the passes are made.

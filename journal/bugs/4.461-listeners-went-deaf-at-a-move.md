@@ -12,6 +12,9 @@ A saved type followed by default unless it had an `Unsaved` field or took a refe
 
 **Fix.** Results count as parameters do, and so does a plain reference in the saved state.
 
-**What is left.** The stock documents and shares follow, though they return streams, so their readers need `resuming`. A type whose task holds a listener that came as a ticket needs `breaks_at_moves`, and so does one with references in an `UntilRestart<Value>`.
+**Found again by** a model testing the suspects that a reading had left. Listeners that came as tickets still went deaf, if they were kept in an `UntilRestart<Vec<Value>>` or in a task. The rule looked for a typed reference in the state, and not for the field.
+Any `UntilRestart` field now counts, and so does a `Ticket` anywhere in an argument. It costs such a type its following, unless the program says `follows`.
 
-**Tests.** `durable/following/listeners.rs`. Each of the three failed before.
+**What is left.** The stock documents and shares follow, though they return streams, so their readers need `resuming`. No type shows a ticket that comes as plain text or through serde, so a type whose task holds such a listener needs `breaks_at_moves`.
+
+**Tests.** `durable/following/listeners.rs`. Each of the three failed before. `a_saved_type_follows_by_default_only_if_it_can_have_no_listener` has the two later cases.

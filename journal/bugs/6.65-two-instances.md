@@ -18,4 +18,15 @@ That also freed objects which other peers held, so [12.181](12.181-freed-while-c
 **A facet that is replaced within one term** was not waited for, since its method may be waiting for the deletion that needs the next instance. [That is fixed](../one-instance-at-a-time.md), and the entry says why the held object stays open.
 
 **Test.** `a_long_poll_keeps_no_instance_beside_the_next_when_its_tenant_comes_back`, and `grano/tests/durable/suspensions.rs`.
-Also `an_instance_that_the_program_holds_is_dropped_when_its_tenant_comes_back`, `so_it_is_after_a_takeover_and_its_reference_says_so`. The expected failure is `two_instances_at_once.rs`.
+Also `an_instance_that_the_program_holds_is_dropped_when_its_tenant_comes_back`, `so_it_is_after_a_takeover_and_its_reference_says_so`.
+
+## The object that another peer holds
+
+[No rule can keep all three promises](../one-instance-at-a-time.md#what-no-rule-can-reach) for it, so the pattern is now refused. On a ledger with keepers, `mint_for` of a restorable object fails if another peer has had a plain reference to it. One that is given after the mint arrives broken, with the same advice.
+Refusing every such mint would also have met the many programs that hand out only tickets.
+
+The benchmark's own objects use that pattern, and have no state. So a type can say `allow_copies`.
+
+**Cost.** A program that used the pattern gets an error until it chooses. An object that was minted before its ledger had keepers is not covered until its node restarts.
+
+**Test.** `an_object_in_hand_cannot_have_both_a_ticket_and_plain_holders`.

@@ -486,6 +486,9 @@ pub(crate) struct Rebalance {
     /// Show the first moves, and make none
     #[arg(long)]
     pub dry_run: bool,
+    /// Also move tenants whose holders have references that do not follow, which breaks those
+    #[arg(long)]
+    pub break_references: bool,
     /// A node whose messages wait longer than this on average is full
     #[arg(long, value_name = "TIME", default_value = "1ms", value_parser = humantime::parse_duration)]
     pub long_wait: Duration,

@@ -26,10 +26,9 @@ impl Tables {
                 if !Arc::ptr_eq(&host.vat, &sender.vat) {
                     return Described::Broken(foreign());
                 }
-                if let Some(why) = cap.holders_break() {
+                if let Some(why) = cap.holders_break().or_else(|| cap.note_given()) {
                     return Described::Broken(why);
                 }
-                cap.note_given();
                 let (path, note) = (cap.path_hash(), cap.note());
                 Described::Object { cap: cap.held_by(None), host: host.id, object: object.id(), path, note }
             }

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use grano::Peer;
+use grano_vat::untyped::Raw;
 use serde::{Deserialize, Serialize};
 
 use super::Monitor;
@@ -42,6 +43,8 @@ pub(crate) struct TenantLoad {
     pub name: String,
     pub key: String,
     pub work: f64,
+    /// Another node holds a reference that would not follow it.
+    pub would_break: bool,
 }
 
 /// A queue's clock misses the time for which a message waits in a socket, because its thread is busy or has no core. So
@@ -84,11 +87,21 @@ impl Monitor {
             (load.work, load.tenants) = (load.work + work, load.tenants + 1);
             if peer.home() == Some(self.node.key()) {
                 let (name, key) = (peer.name().unwrap_or_default().to_owned(), peer.key().to_string());
-                load.busiest.push(TenantLoad { name, key, work });
+                load.busiest.push(TenantLoad {
+                    name,
+                    key,
+                    work,
+                    would_break: peer.raw().would_break_references(),
+                });
             }
         }
         load.busiest.sort_by(|a, b| b.work.total_cmp(&a.work).then_with(|| a.name.cmp(&b.name)));
-        load.busiest.truncate(MOST_TENANTS);
+        // So that those which may not move hide none that may.
+        let mut listed = [0; 2];
+        load.busiest.retain(|it| {
+            listed[usize::from(it.would_break)] += 1;
+            listed[usize::from(it.would_break)] <= MOST_TENANTS
+        });
         // One tenant's wait may be for an object of its own, and no move shortens that.
         waits.sort_by(f64::total_cmp);
         let in_queue = if waits.len() > 1 { waits[(waits.len() - 1) / 2] } else { 0.0 };

@@ -145,6 +145,27 @@ fn a_rebalance_fills_a_new_node_and_breaks_no_reference() {
 }
 
 #[test]
+fn a_rebalance_leaves_tenants_whose_references_would_break_unless_it_is_told() {
+    let site = Site::running(3);
+    let tickets = import(&site, "", 0..6);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let holding = async {
+        let node = Node::builder().threads(1).start().await?;
+        let peer = node.transient_peer();
+        // A facet does not follow.
+        let readers =
+            try_join_all(tickets.iter().map(async |it| peer.open::<Document>(it).read_only().await)).await?;
+        Ok::<_, grano::Error>((readers, peer, node))
+    };
+    let (readers, _peer, _node) = runtime.block_on(holding).unwrap();
+    let report = site.run(FILL).json();
+    assert!(report["spared"].as_u64() > Some(0) && counts(&site, 6) == [6, 0, 0], "{report}");
+    assert!(readers.iter().all(|it| grano::Ref::failure(it).is_none()));
+    site.run(&format!("{FILL} --break-references")).text();
+    assert!(counts::<3>(&site, 6)[0] < 6);
+}
+
+#[test]
 fn rebalances_that_run_together_or_are_killed_give_no_tenant_two_homes() {
     let mut site = Site::running(3);
     let writers = Writers::start(import(&site, "", 0..24));

@@ -15,6 +15,12 @@ impl<H: Host> Endpoint<H> {
         move |this| Some(this.on(links.pop()?, |link| link.followers_of(peer)).unwrap_or_default())
     }
 
+    /// Whether it has an export that would not follow it, if it moved alone.
+    pub fn has_exports_that_stay(&mut self, peer: PeerId) -> bool {
+        let links = self.node.peers.links(peer, usize::MAX);
+        links.into_iter().any(|link| self.on(link, |link| link.has_exports_that_stay(peer)) == Some(true))
+    }
+
     /// Gives a holder her passes. Returns false if that must be tried again later.
     pub fn say_moved(&mut self, follower: &Follower<Vec<u8>>, address: &[u8]) -> bool {
         let Follower { session, exports, .. } = follower;

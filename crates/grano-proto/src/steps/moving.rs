@@ -41,6 +41,14 @@ impl<H: Host> Link<H> {
         }
     }
 
+    pub(crate) fn has_exports_that_stay(&self, peer: PeerId) -> bool {
+        self.sessions.of_peer(peer).filter(|&s| self.sessions[s].is_live()).any(|s| {
+            let mut tied =
+                self.following.with_neighbours.range((s, ExportId::ROOT)..=(s, ExportId(u64::MAX)));
+            self.sessions[s].exports > self.sessions[s].following || tied.next().is_some()
+        })
+    }
+
     pub(crate) fn followers_of(&self, peer: PeerId) -> Vec<Follower<H::Cap>> {
         let follower = |s: SessionSlot| {
             let exports = self.following.exports.range((s, ExportId::ROOT)..=(s, ExportId(u64::MAX)));

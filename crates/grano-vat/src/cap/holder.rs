@@ -69,7 +69,9 @@ impl Peer {
     pub(crate) fn hold(self: &Arc<Self>, object: &Cap) -> Option<Cap> {
         let (_, host) = object.hosted()?;
         if !Arc::ptr_eq(host, self) {
-            object.note_given();
+            if let Some(why) = object.note_given() {
+                return Some(Cap::broken(why));
+            }
         } else if object.holder().is_some() && !object.is_renewed() {
             return Some(object.passed_to(None).renewed());
         }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use grano_proto::prefetch;
 use grano_proto::rules::Rule;
-use grano_wire::ObjectId;
+use grano_wire::{Error, ObjectId};
 use parking_lot::RwLock;
 
 use crate::cap::cycles::standing_of;
@@ -172,15 +172,27 @@ impl Cap {
         Some((object, object.owner()?))
     }
 
-    /// This reference is going to another peer.
+    /// This reference is going to another peer. Returns why it may not, if its object is [for tickets](Self::keep_for_tickets).
     #[inline]
-    pub fn note_given(&self) {
-        if let Some(object) = self.object()
-            && object.export_slot.load(Relaxed) & GIVEN == 0
-            && !self.gates().needs_lease()
-        {
+    pub fn note_given(&self) -> Option<Error> {
+        let object = self
+            .object()
+            .filter(|it| it.export_slot.load(Relaxed) & GIVEN == 0 && !self.gates().needs_lease())?;
+        let refusal = object.keepsake().map(|ForTickets(why)| why);
+        if refusal.is_none() {
             object.export_slot.fetch_or(GIVEN, Relaxed);
         }
+        refusal
+    }
+
+    /// From now on other peers get this hosted object only by references that end with a ledger's term. Any other
+    /// arrives broken, with `why`. It fails if one has been given already.
+    pub fn keep_for_tickets(&self, why: Error) -> Result<(), Error> {
+        if self.was_given_for_good() {
+            return Err(why);
+        }
+        self.object().and_then(|object| object.keepsake_or(|_| ForTickets(why)));
+        Ok(())
     }
 
     /// Whether another peer has ever had a reference to this local object that a ledger's move does not end.
@@ -309,6 +321,10 @@ impl Pause {
         *self.0.servant.write() = Some(servant);
     }
 }
+
+/// See [`Cap::keep_for_tickets`].
+#[derive(Clone)]
+struct ForTickets(Error);
 
 /// See [`Pause::end_reading_calls`].
 #[derive(Clone)]

@@ -176,6 +176,11 @@ pub struct Holders {
 }
 
 impl Peer {
+    /// Whether its move would break a reference that another node holds just now.
+    pub fn would_break_references(&self) -> bool {
+        self.vat.lock().has_exports_that_stay(self.id)
+    }
+
     /// Once a stop or a move has made its cut: has `seal` make a pass for each export that follows and each reference
     /// that is `parked`, given its holder.
     pub fn make_passes(

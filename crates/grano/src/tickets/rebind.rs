@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, Shared};
+use futures_util::future::{BoxFuture, Shared, join_all};
 use grano_vat::{Cap, Error, ErrorKind, MovedLane, Payload, PublicKey, Result, Time};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -97,7 +97,7 @@ impl Rebinding {
             }
             let error = match outcome {
                 Ok(Payload { caps, .. }) => {
-                    return Ok(caps.into_iter().map(|it| checked(it, lane)).collect());
+                    return Ok(join_all(caps.into_iter().map(|it| checked(it, lane))).await);
                 }
                 Err(error) if !is_busy && !is_unserved(&error) => return Err(error),
                 Err(error) => error,
@@ -120,7 +120,9 @@ impl Rebinding {
 }
 
 /// A reference keeps its identity, so it follows to no other object.
-fn checked(target: Cap, lane: &MovedLane) -> Cap {
+async fn checked(target: Cap, lane: &MovedLane) -> Cap {
+    // It comes as a promise if it must wait behind its host's own messages.
+    let target = target.settled().await.unwrap_or_else(Cap::broken);
     match target.lasting_identity() == Some(lane.identity) {
         true => target,
         false => {

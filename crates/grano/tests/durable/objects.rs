@@ -13,6 +13,7 @@ pub fn builder() -> NodeBuilder {
     Node::builder()
         .threads(2)
         .restore(Note::load)
+        .allow_copies::<Note>()
         .saved::<Shelf>()
         .restore_with(Reader::load)
         .restore(|_| Ok(Cabinet))

@@ -17,7 +17,7 @@ use super::survey;
 use crate::admin::{Admin, NodeLoad};
 use crate::args::Rebalance;
 use crate::failure::{Exit, Failure, Outcome};
-use crate::monitor::Load;
+use crate::monitor::{Load, TenantLoad};
 use crate::output::{Output, cell, progress, table};
 
 const MOST_ROUNDS: usize = 8;
@@ -31,6 +31,8 @@ struct Report {
     dry_run: bool,
     /// No node that took part could be given a tenant.
     all_wait: bool,
+    /// How many more moves the last plan would have had with `--break-references`.
+    spared: usize,
     moves: Vec<MoveRow>,
     nodes: Vec<NodeRow>,
 }
@@ -78,7 +80,12 @@ pub(super) async fn run(admin: &Ref<Admin>, options: Rebalance, output: Output) 
         report.all_wait = loads.iter().all(|load| load.wait_s > options.long_wait.as_secs_f64());
         // No tenant is paused twice.
         let tried = HashSet::<_>::from_iter(report.moves.iter().map(|it| it.key.clone()));
-        let moves = plan::plan(&loads, options.long_wait.as_secs_f64(), |it| !tried.contains(&it.key));
+        let plan = |may_break: bool| {
+            let may_move = |it: &TenantLoad| !tried.contains(&it.key) && (may_break || !it.would_break);
+            plan::plan(&loads, options.long_wait.as_secs_f64(), may_move)
+        };
+        let moves = plan(options.break_references);
+        report.spared = plan(true).len().saturating_sub(moves.len());
         if moves.is_empty() || options.dry_run {
             report.moves.extend(moves.iter().map(|it| row(it, &nodes, None)));
             break;
@@ -148,7 +155,7 @@ async fn carry_out(
         .await
 }
 
-fn describe(Report { dry_run, all_wait, moves, nodes }: &Report) -> String {
+fn describe(Report { dry_run, all_wait, spared, moves, nodes }: &Report) -> String {
     let move_row = |it: &MoveRow| {
         let why = match (&it.error, it.why) {
             (Some(error), _) => format!("FAILED: {error}"),
@@ -170,11 +177,16 @@ fn describe(Report { dry_run, all_wait, moves, nodes }: &Report) -> String {
     if !moves.is_empty() {
         text = table(["TENANT", "FROM", "TO", "WHY"], moves.iter().map(move_row)) + "\n" + &text;
     }
+    if *spared > 0 {
+        text += &format!(
+            "Moves left out, since references would break: {spared}. `--break-references` makes them.\n"
+        );
+    }
     text + &match moves.iter().filter(|it| it.error.is_none()).count() {
         _ if moves.is_empty() && *all_wait => {
             "No move would help, since no node's wait is under --long-wait.".into()
         }
-        _ if moves.is_empty() => "No move would help.".into(),
+        _ if moves.is_empty() && *spared == 0 => "No move would help.".into(),
         count if *dry_run => format!("Nothing was moved. It would begin with these moves: {count}."),
         0 => "Nothing was moved.".into(),
         count => format!("Tenants moved: {count}. Back their new homes up."),

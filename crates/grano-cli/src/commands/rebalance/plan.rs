@@ -121,8 +121,11 @@ mod tests {
     const CALM: f64 = 1e-4;
 
     fn node(wait_s: f64, tenants: &[f64]) -> Load {
-        let tenant =
-            |&work| TenantLoad { key: hex::encode(crate::secrets::random::<8>()), work, name: "".into() };
+        let tenant = |&work| TenantLoad {
+            key: hex::encode(crate::secrets::random::<8>()),
+            work,
+            ..TenantLoad::default()
+        };
         let busiest = tenants.iter().map(tenant).collect();
         Load { wait_s, work: tenants.iter().sum(), busiest, ..Load::default() }
     }

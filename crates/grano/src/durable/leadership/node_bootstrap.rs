@@ -38,7 +38,7 @@ const RENEW: &str = "renew";
 const LACKS_TENANT: &str = "lacks_tenant";
 const REMOVE: &str = "remove";
 const VOUCH: &str = "vouch";
-const METHODS: [&str; 22] = [
+const METHODS: [&str; 23] = [
     FLEET,
     GREET,
     ANNOUNCE,

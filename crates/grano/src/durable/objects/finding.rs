@@ -368,6 +368,13 @@ impl Tenant {
         if Whose::of(object, &gates) == Some(Whose::Unknown) {
             return Err(Error::new(ErrorKind::Invalid, sharers::unknown(name)));
         }
+        if term.leadership.members().len() > 1 && !self.services().kinds.allows_copies(name) {
+            let why = format!(
+                "{name} cannot have both a ticket and plain references at other peers, since a takeover would give it \
+                 two instances: hand out what its ticket opens, or register its type with `.allow_copies()`"
+            );
+            object.keep_for_tickets(Error::new(ErrorKind::Invalid, why))?;
+        }
         own.push(term.gate(0));
         instances.enrol(term, self.space, name, object, Maker::Program);
         fill(slot, name, object, own, Origin::Unseen(gates));

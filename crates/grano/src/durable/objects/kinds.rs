@@ -34,6 +34,8 @@ pub(in crate::durable) struct Kinds {
     open_to_saving: HashSet<&'static str>,
     /// The types whose grants other tenants may ask about.
     shown: HashSet<&'static str>,
+    /// The types of which one key may have several instances.
+    copied: HashSet<&'static str>,
     /// Whether a type's references follow a planned move, if the program has said so.
     following: HashMap<&'static str, bool>,
     /// For each type of facet whose program has said so, the types that it leads to.
@@ -59,6 +61,7 @@ impl Default for Kinds {
             registered: HashMap::new(),
             open_to_saving: HashSet::new(),
             shown: HashSet::new(),
+            copied: HashSet::new(),
             following: HashMap::new(),
             targets: HashMap::new(),
             conflict: None,
@@ -143,6 +146,14 @@ impl Kinds {
 
     pub fn shows_holders(&self, name: &ObjectName) -> bool {
         self.shown.contains(&*name.type_name)
+    }
+
+    pub fn allow_copies<T: Interface + ?Sized>(&mut self) {
+        self.copied.insert(T::NAME);
+    }
+
+    pub fn allows_copies(&self, name: &ObjectName) -> bool {
+        self.copied.contains(&*name.type_name)
     }
 
     pub fn let_follow<T: Interface + ?Sized>(&mut self, follows: bool) {

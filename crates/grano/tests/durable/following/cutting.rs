@@ -284,3 +284,24 @@ pub(super) async fn a_message_that_an_earlier_hold_has_left_is_not_overtaken() -
     assert_eq!(numbers_of(&bobs.lines().await?, "alice"), [0]);
     Ok(())
 }
+
+/// A plain reference would outlast a takeover, beside the instance that the ticket then opens.
+#[tokio::test(start_paused = true)]
+async fn an_object_in_hand_cannot_have_both_a_ticket_and_plain_holders() -> Result<()> {
+    let it = Ring::start().await?;
+    let carol = it.node(0).peer("carol").await?;
+    for (key, holder) in [("far", it.alice.clone()), ("near", it.node(0).transient_peer())] {
+        let (given, minted) = (carol.host(Case::default()), carol.host(Case::default()));
+        let held = give(&carol, &given, &holder).await?;
+        let refusal = carol.mint_for(&given, key).outright().await.unwrap_err();
+        assert!(refusal.message().contains("two instances") && held.returned().await.is_ok(), "{refusal}");
+
+        let grant = carol.mint_for(&minted, key).outright().await?;
+        let late = async { give(&carol, &minted, &holder).await?.returned().await };
+        assert!(late.await.unwrap_err().message().contains("two instances"));
+        let opened = holder.open::<Case>(grant.ticket()).await?;
+        assert_eq!(Ref::identity(&opened).await?, Ref::identity(&minted).await?);
+        give(&holder, &opened, &it.bob).await?.returned().await?;
+    }
+    Ok(())
+}

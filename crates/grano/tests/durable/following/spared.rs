@@ -132,3 +132,25 @@ impl Scribe {
         diary.oneway().write("scribe", number)
     }
 }
+
+/// The first message on a guarded reference in a term waits for a save, and its object goes out as a promise meanwhile.
+#[tokio::test(start_paused = true)]
+async fn it_follows_to_an_object_for_which_a_message_of_its_own_host_is_waiting() -> Result<()> {
+    for step in 0..8 {
+        let it = Ring::start().await?;
+        it.node(0).peer("carol").await?.create("clerk", Clerk::default()).await?;
+        let ticket = it.grant::<Clerk>("clerk").await?.into_ticket();
+        let (diary, bobs) = (it.open(&it.alice, "diary").await?, it.open(&it.bob, "diary").await?);
+        it.bob.open::<Clerk>(&ticket).hire(&bobs).await?;
+        it.leave_alice_behind().await?;
+        diary.oneway().write("alice", 0)?;
+        let clerk = it.bob.open::<Clerk>(&ticket).await?;
+        bobs.lines().await?;
+        (0..3).for_each(|index| it.network.set_sync_time(it.node(index), SECOND));
+        let _dictated = clerk.dictate(0);
+        sleep(step * SECOND / 2).await;
+        it.network.heal();
+        assert_eq!(diary.lines().await.map(|it| numbers_of(&it, "alice")), Ok(vec![0]), "at step {step}");
+    }
+    Ok(())
+}

@@ -90,7 +90,9 @@ impl Crowd {
             }
         };
         let diary = match fetching.await {
-            Err(error) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::Overloaded) => return Ok(None),
+            Err(error) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::Overloaded) => {
+                return Ok(None);
+            }
             diary => diary?,
         };
         let (mut accepted, mut sightings) = (Vec::new(), Vec::new());
