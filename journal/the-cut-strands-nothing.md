@@ -22,10 +22,12 @@ A turn cannot be interrupted, so a hold that has had its 4 s starts nothing more
 
 ## Which methods end
 
-Only those of saved and restored objects, which the next home brings back. A first design dropped every method whose reference the cut ends. But an object that was only fetched through a share stays in service at its home, and would be left with half a change.
+Only those of *instances*, which the next home brings back: saved and restored objects, and those that the program has minted in hand. A first design dropped every method whose reference the cut ends. But an object that was only fetched through a share stays in service at its home, and would be left with half a change.
+
+The first build had no one notion of an instance, and a tester found four holes at its edges (4.1000 to 4.1003). Now **an instance counts from the start of its making, ends with its term, and is never used again**. Any other object runs on, and only its callers are released.
 
 A method listens for its own term's cut or end. Waking every task of the node, as the drop of outdated readers does, would miss a method that is just about to wait, and costs each tenant's move as much as the node is large.
-It holds an errand, like a save, so the hand-over waits until it has been dropped. That wait has no timer.
+The hand-over waits until it has been dropped, with no timer but in a stop. It first counted as a save, and so could cost a stop its passes.
 
 The caller's answer is kept back when the method is dropped. If her reference follows she is told `Interrupted` at once. Otherwise she hears of the break when it comes, as she did before.
 
@@ -33,5 +35,6 @@ The caller's answer is kept back when the method is dropped. If her reference fo
 
 - A restored object's `Drop` can write too, and ran whenever its last reference went. A move now drops those objects before it hands over.
 - With no wait for replies, any reply of over a chunk would have been interrupted. So an unsent reply keeps the hold open, as a running call does.
+- A stop must not wait for a departure as a drain does. Its destination may be silent, and nothing starts after a stop's cut anyway.
 - A restore that was under way at the cut would make an instance after that. It is given up, and a pass that is shown after a cut is kept for the next home.
 - Exports cannot stop following at the cut, since the last saves' replies carry some. They stop when the passes are made.

@@ -10,4 +10,4 @@
 
 **Test.** `an_old_instance_overwrites_nothing_that_the_next_has_confirmed` in `crates/grano/tests/durable/following/cutting.rs`, which fails without the fix.
 
-**Cost.** A method may end at any of its waits. One that blocks its thread puts the move off. The pause includes each restored object's `Drop`, for up to the 25 s that an open waits for one. After that the move goes on and logs an error, since it cannot go back.
+**Cost.** A method may end at any of its waits. One that blocks its thread puts the move off. The pause includes each restored object's `Drop`: see [4.1001](4.1001-slow-drops-cost-followers-their-messages.md).

@@ -117,7 +117,7 @@ impl Drain {
 
     pub(super) fn commit(&mut self, state: &mut Whole<'_>) -> bool {
         let is_late = state.host.awake - self.scope(state).since >= LONGEST_COMMIT;
-        // Each save has a time limit of its own, and no other node may serve while an old method runs.
+        // Each save has a time limit of its own.
         if self.has_errands() && !(is_late && self.extent.is_stop()) {
             self.expect_more_sends(state);
             return false;

@@ -55,6 +55,8 @@ pub struct Tenure {
     pub(crate) has_made_passes: AtomicBool,
     /// Each [`Errand`] is a copy.
     errands: Arc<()>,
+    /// And each method or restore of one of its tenant's instances. See `moving::methods`.
+    instance_work: Arc<()>,
     /// So is each loan, until its holder can start nothing through it, and each flow of notices until none can start.
     pub(crate) holders: Arc<()>,
     /// Without one, nothing that is saved can depend on its gates.
@@ -147,6 +149,17 @@ impl Tenure {
         Arc::strong_count(&self.errands) > 1 || self.parts().iter().any(|part| part.has_errands())
     }
 
+    /// For an instance's method or restore. No other node may serve until the result is dropped.
+    pub fn instance_work(&self) -> Errand {
+        Errand(self.instance_work.clone())
+    }
+
+    /// Whether there is any.
+    pub fn has_instance_work(&self) -> bool {
+        fence(SeqCst);
+        Arc::strong_count(&self.instance_work) > 1 || self.parts().iter().any(|part| part.has_instance_work())
+    }
+
     /// Whether a move has made its cut. An errand that is taken after this has been seen is not waited for.
     pub fn has_stopped_work(&self) -> bool {
         fence(SeqCst);
@@ -154,7 +167,8 @@ impl Tenure {
         has_stopped(self) || self.part_of.as_ref().is_some_and(|(whole, _)| has_stopped(whole))
     }
 
-    pub(crate) fn stop_work(&self) {
+    /// Makes that cut. Only a drain may, unless a stop has made its own.
+    pub fn stop_work(&self) {
         self.has_stopped_work.store(true, SeqCst);
         notify_all(&self.changed);
         self.parts().iter().for_each(|part| notify_all(&part.changed));

@@ -1,34 +1,42 @@
-//! The methods of an object that another node may bring back end with their term, or at the cut that comes before that.
+//! An *instance* is an object that another node may bring back. Its methods end with its term, or at the cut that comes
+//! before that, and it is never used again.
 //!
-//! So no old instance works beside the next, and no caller waits for one that takes no more messages. Other objects
-//! stay in service, where a method that was dropped would leave half a change.
+//! So no old instance works beside the next. Other objects stay in service, where a method that was dropped would leave
+//! half a change. Their methods run on, but a caller whose reference has ended with a term is not left waiting.
 
 use std::cell::RefCell;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
-use grano_proto::interrupted;
 use grano_proto::rules::Rule;
+use grano_proto::{TICK, interrupted};
+use parking_lot::Mutex;
 
 use crate::call::Responder;
-use crate::cap::BoxFuture;
+use crate::cap::object::{Pause, WeakCap};
+use crate::cap::{BoxFuture, Cap};
 use crate::gate::tenure::{Errand, Tenure};
 use crate::peer::Peer;
 use crate::turn::Turn;
-use crate::wait::until;
+use crate::wait::{any, either, until};
 
 scoped_tls::scoped_thread_local!(static UNANSWERED: RefCell<Vec<Responder>>);
 
-/// One method that goes on after its turn, and must end so.
+/// The keepsake of an object that the program has made, and can reach behind no gate.
+#[derive(Clone)]
+struct InHand(Option<Arc<Tenure>>);
+
+/// One method of an instance that goes on after its turn.
 pub(crate) struct Lifetime {
     host: Arc<Peer>,
     tenure: Arc<Tenure>,
     /// Its caller's reference may follow.
     pub follows: bool,
-    /// A move waits until the method has been dropped.
-    _errand: Errand,
+    /// Present if the program can reach its object.
+    in_hand: Option<WeakCap>,
+    work: Errand,
 }
 
 impl Tenure {
@@ -36,60 +44,152 @@ impl Tenure {
     pub async fn until_cut(&self) {
         until(&self.changed, || self.has_stopped_work() || self.is_ended()).await;
     }
+
+    async fn until_ended(&self) {
+        until(&self.changed, || self.is_ended()).await;
+    }
+}
+
+impl Cap {
+    /// For a hosted object that the program has made: says whose instance it is, or that it may outlast any.
+    pub fn set_term(&self, tenure: Option<Arc<Tenure>>) {
+        self.keep_until_dropped(InHand(tenure));
+    }
+
+    /// Whether another peer may have a reference to this local object that no ledger's move ends, and that still works.
+    pub fn may_be_held(&self) -> bool {
+        self.was_given_for_good() && self.hosted().is_some_and(|(_, host)| !host.is_removed())
+    }
 }
 
 impl Turn {
     #[inline]
     pub(crate) fn lifetime(&self) -> Option<Lifetime> {
-        let (object, host) = self.target.hosted().filter(|_| self.target.gates().needs_lease())?;
-        let tenure = self.target.gates().tenures().find(|it| it.tenant() == Some(host.id))?;
-        (object.giver() != object.id() && Rule::EndMethodsAtCut.holds()).then(|| Lifetime {
+        let (object, host) = self.target.hosted().filter(|(it, _)| it.giver() != it.id())?;
+        let (tenure, in_hand) = match object.keepsake() {
+            Some(InHand(tenure)) => (tenure?, self.target.downgrade()),
+            None => (self.target.gates().tenures().find(|it| it.tenant() == Some(host.id))?.clone(), None),
+        };
+        Rule::EndMethodsAtCut.holds().then(|| Lifetime {
             host: host.clone(),
-            tenure: tenure.clone(),
             follows: self.target.lasting_name().is_some(),
-            _errand: tenure.errand(),
+            in_hand,
+            work: tenure.instance_work(),
+            tenure,
         })
+    }
+
+    /// For an async method that is starting: what to wrap it in, if its call can meet the end of a term.
+    #[inline]
+    pub(crate) fn bounds(&self, responder: &mut Responder) -> Option<Bounds> {
+        let lifetime = self.lifetime();
+        let may_outlast =
+            self.target.gates().needs_lease() && lifetime.as_ref().is_none_or(|it| it.in_hand.is_some());
+        let release =
+            (may_outlast && responder.wants_reply()).then(|| self.release_at_break(responder)).flatten();
+        (lifetime.is_some() || release.is_some()).then_some(Bounds { lifetime, release })
+    }
+
+    /// The method's own answer would be withheld by then. The result never completes.
+    fn release_at_break(&self, responder: &mut Responder) -> Option<BoxFuture<'static>> {
+        let (host, gates) = (self.target.hosted()?.1.clone(), self.target.gates().clone());
+        let caller = Arc::<Mutex<Responder>>::default();
+        let take = |caller: &Mutex<Responder>| std::mem::take(&mut *caller.lock());
+        let relay = caller.clone();
+        *caller.lock() = responder.intercept(move |result| take(&relay).pass_on(result));
+        Some(Box::pin(async move {
+            loop {
+                let mut changes = Vec::from_iter(gates.tenures().map(|it| it.changed.listen()));
+                if gates.tenures().any(|it| it.is_ended()) {
+                    break;
+                }
+                any(&mut changes).await;
+            }
+            let why = host.when_closed(gates).await;
+            take(&caller).pass_on(Err(why.for_started()));
+            pending().await
+        }))
+    }
+}
+
+pub(crate) struct Bounds {
+    lifetime: Option<Lifetime>,
+    release: Option<BoxFuture<'static>>,
+}
+
+impl Bounds {
+    pub async fn run(self, mut method: BoxFuture<'static>) {
+        if let Some(release) = self.release {
+            method = Box::pin(either(method, release));
+        }
+        match self.lifetime {
+            Some(lifetime) => lifetime.limit(method).await,
+            None => method.await,
+        }
     }
 }
 
 impl Lifetime {
     /// Runs the method up to its first wait in any case, since it counts as started.
     pub async fn limit(self, mut method: BoxFuture<'static>) {
-        let tenure = self.tenure.clone();
-        let mut end = pin!(tenure.until_cut());
-        let mut has_begun = false;
-        let is_cut_short = poll_fn(|cx| {
-            if has_begun && end.as_mut().poll(cx).is_ready() {
-                return Poll::Ready(true);
-            } else if method.as_mut().poll(cx).is_ready() {
-                return Poll::Ready(false);
-            }
-            if std::mem::replace(&mut has_begun, true) {
-                Poll::Pending
-            } else {
-                end.as_mut().poll(cx).map(|()| true)
-            }
-        });
-        if is_cut_short.await {
-            let unanswered = RefCell::default();
+        let Lifetime { host, tenure, follows, in_hand, work } = self;
+        let (object, mut work) = (|| in_hand.as_ref()?.upgrade(), Some(work));
+        let is_cut_short = {
+            let mut end = pin!(async {
+                tenure.until_cut().await;
+                // No object is dropped under a holder. Her reference ends only if its host leaves for good.
+                if object().is_some_and(|it| it.may_be_held()) {
+                    work = None;
+                    tenure.until_ended().await;
+                    host.removed().await;
+                }
+            });
+            let mut has_begun = false;
+            poll_fn(|cx| {
+                if has_begun && end.as_mut().poll(cx).is_ready() {
+                    return Poll::Ready(true);
+                } else if method.as_mut().poll(cx).is_ready() {
+                    return Poll::Ready(false);
+                }
+                let was_polled = std::mem::replace(&mut has_begun, true);
+                if was_polled { Poll::Pending } else { end.as_mut().poll(cx).map(|()| true) }
+            })
+            .await
+        };
+        if is_cut_short {
+            // First, so that nothing sees the half of a change.
+            let (pause, unanswered) = (object().and_then(|it| it.pause()), RefCell::default());
             UNANSWERED.set(&unanswered, || drop(method));
-            self.answer(unanswered.into_inner());
+            pause.into_iter().for_each(|pause| host.empty_once_idle(pause));
+            host.answer_cut_short(unanswered.into_inner(), tenure, follows);
         }
+        drop(work);
+    }
+}
+
+impl Peer {
+    fn empty_once_idle(self: &Arc<Self>, object: Pause) {
+        let vat = self.vat.clone();
+        let emptying = async move {
+            while !object.empty() {
+                vat.sleep_until(vat.now() + TICK).await;
+            }
+        };
+        self.spawn(emptying).detach();
     }
 
     /// A caller whose reference does not follow hears of that break, once it has come.
-    fn answer(&self, callers: Vec<Responder>) {
+    fn answer_cut_short(&self, callers: Vec<Responder>, tenure: Arc<Tenure>, follows: bool) {
         let fail =
             move |why: grano_wire::Error| callers.into_iter().for_each(|it| it.pass_on(Err(why.clone())));
-        if self.follows && !self.tenure.is_ended() {
+        if follows && !tenure.is_ended() {
             return fail(interrupted());
         }
-        let tenure = self.tenure.clone();
         let waiting = async move {
-            until(&tenure.changed, || tenure.is_ended()).await;
+            tenure.until_ended().await;
             fail(tenure.failure().expect("it has ended").for_started());
         };
-        self.host.vat.spawn(waiting).detach();
+        self.vat.spawn(waiting).detach();
     }
 }
 

@@ -280,6 +280,10 @@ impl Group {
         self.peers.lock().values().cloned().collect()
     }
 
+    pub fn peer_keys(&self) -> Vec<PublicKey> {
+        self.peers.lock().values().map(Peer::key).collect()
+    }
+
     /// Hosts a peer whose key `term` has found in the ledger, unless it is here already.
     pub fn adopt(self: &Arc<Self>, term: &LeaderTerm, name: String, key: SecretKey) -> Result<Peer> {
         Ok(self.adopt_few(term, vec![(name, key)])?.pop().expect("there is one for each key"))

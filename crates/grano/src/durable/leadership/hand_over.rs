@@ -61,7 +61,12 @@ async fn finish_work(group: &Group, term: &LeaderTerm, notice: &mut Notice, why:
         tracing::info!(home = %group.home, "this node is trying to pass a ledger on");
         let is_drain = ledger.is_draining();
         let is_undone = || is_drain && !ledger.is_draining();
-        let fixed = term.fix_tenants().await;
+        let fixed = tokio::select! {
+            biased;
+            // Nothing starts after a stop's cut, whoever comes, and a departure may wait long for its destination.
+            () = group.services.core.until_work_stopped() => None,
+            fixed = term.fix_tenants() => fixed,
+        };
         let peers = group.peers();
         let tenants: Vec<_> = peers.iter().map(|peer| peer.raw().clone()).collect();
         let mut drain = group.services.core.begin_move(term.tenure.clone(), &tenants);
@@ -77,6 +82,7 @@ async fn finish_work(group: &Group, term: &LeaderTerm, notice: &mut Notice, why:
                 if !group.is_own() {
                     join_all(tenants.iter().map(|peer| peer.recall_far_calls())).await;
                 }
+                group.services.retire_instances(&term.tenure, &group.peer_keys()).await;
                 return send_off(term, &peers, &mut drain).await;
             }
             Progress::GaveUp => {

@@ -41,6 +41,7 @@ async fn serve(groups: Arc<Groups>, group: Arc<Group>, leadership: Leadership) {
         Err(error) = host_peers(&groups, &group, &leadership) => tracing::error!(%home, term = number, %error, "cannot serve a ledger"),
     }
     group.stop_serving();
+    group.services.drop_ended_instances(&group.peer_keys());
     if !group.is_own() {
         see_off(&group).await;
     }

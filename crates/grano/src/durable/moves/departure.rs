@@ -193,6 +193,7 @@ impl Departure {
             _ if self.own.is_ended() => Err(moved()),
             _ => {
                 self.recalled.get_or_init(|| peer.raw().clone()).recall_far_calls().await;
+                group.services.retire_instances(&self.own.tenure, &[self.tenant.key]).await;
                 send_off(&self.term, &[peer], &mut drain).await;
                 self.term.moves.seal(&self.watch);
                 Ok(())

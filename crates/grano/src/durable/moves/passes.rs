@@ -17,7 +17,6 @@ use grano_vat::wire::crypto::Cipher;
 use grano_vat::{Cap, Crossed, Drain, Error, Gates, Holders, Parked, Payload, PublicKey, Result, Way, turn};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard};
-use tokio::time::timeout;
 
 use crate::Peer;
 use crate::durable::grants::{OneMethod, SavedAccess, ended_as_revoked};
@@ -90,20 +89,8 @@ fn refused() -> Error {
     Error::refused("its pass has been used, has expired, is another's, or has not outlasted a crash")
 }
 
-/// Once `drain` is done: drops these tenants' restored objects, and gives the holders of their objects their passes.
-/// Those who get none have a break.
+/// Once `drain` is done: gives the holders of these tenants' objects their passes. Those who get none have a break.
 pub(in crate::durable) async fn send_off(term: &LeaderTerm, tenants: &[Peer], drain: &mut Drain) {
-    join_all(tenants.iter().filter_map(Tenant::find).map(async |tenant| {
-        let services = tenant.services();
-        // An open waits as long for the last instance on its own node.
-        if timeout(services.kinds.restore_timeout, services.drop_restored(tenant.key)).await.is_err() {
-            tracing::error!(
-                peer = tenant.name,
-                "the peer is leaving, though a restored object's `Drop` has not returned"
-            );
-        }
-    }))
-    .await;
     let (Some(all), mut parked) = (drain.let_follow(), HashMap::<_, Vec<_>>::new()) else { return };
     let is_alone = drain.is_of_one_tenant();
     all.into_iter().for_each(|it| parked.entry(it.host()).or_default().push(it));

@@ -210,7 +210,7 @@ impl Tenant {
         }
         self.await_last_instance(term, name).await?;
         // A move waits until this instance is enrolled or given up, since the next home will make its own.
-        let _errand = term.tenure.errand();
+        let work = term.tenure.instance_work();
         if term.tenure.has_stopped_work() {
             return Err(moved());
         }
@@ -221,7 +221,14 @@ impl Tenant {
         let restoring = Footing::new(gate.clone()).gather({
             // A clone would work for whichever shared call is opening it.
             let peer = self.peer()?;
-            async move { restore(peer, key).await }
+            let (services, term, space, name) =
+                (self.group.services.clone(), term.copy(), self.space, name.clone());
+            async move {
+                let _work = work;
+                restore(peer, key)
+                    .await
+                    .inspect(|it| services.instances.enrol(&term, space, &name, it, Maker::Restore))
+            }
         });
         let restoring = peer.spawn_own(restoring);
         let mut restoring = scopeguard::guard(restoring, Task::cancel);
@@ -241,7 +248,6 @@ impl Tenant {
         let (object, mut footing) = restored.map_err(|error| not_restored(name, &error))?;
         self.add_held(&mut footing, term, &object);
         footing.record(term, self.space, name)?;
-        services.instances.enrol(term, self.space, name, &object, Maker::Restore);
         let imports = object.imports_held().into_iter().filter(|(_, is_broken)| !is_broken);
         let origin = Origin::Restorable(imports.map(|(identity, _)| identity).collect());
         let loaded = fill(&mut slot, name, &object, vec![gate], origin);
@@ -368,15 +374,26 @@ impl Tenant {
         if Whose::of(object, &gates) == Some(Whose::Unknown) {
             return Err(Error::new(ErrorKind::Invalid, sharers::unknown(name)));
         }
-        if term.leadership.members().len() > 1 && !self.services().kinds.allows_copies(name) {
+        let allows_copies = self.services().kinds.allows_copies(name);
+        if term.leadership.members().len() > 1 && !allows_copies {
             let why = format!(
                 "{name} cannot have both a ticket and plain references at other peers, since a takeover would give it \
                  two instances: hand out what its ticket opens, or register its type with `.allow_copies()`"
             );
             object.keep_for_tickets(Error::new(ErrorKind::Invalid, why))?;
         }
+        // One that the node has made under another name is an instance already.
+        if own.is_empty() {
+            object.set_term((!allows_copies).then(|| term.tenure.clone()));
+        }
         own.push(term.gate(0));
-        instances.enrol(term, self.space, name, object, Maker::Program);
+        instances.enrol(
+            term,
+            self.space,
+            name,
+            object,
+            if allows_copies { Maker::ProgramsCopy } else { Maker::Program },
+        );
         fill(slot, name, object, own, Origin::Unseen(gates));
         self.try_looking_into(slot, term, name).map(drop)
     }

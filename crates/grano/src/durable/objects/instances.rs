@@ -5,12 +5,13 @@
 use std::collections::{BTreeMap, HashMap};
 use std::future::pending;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use grano_vat::{Cap, Gate, Pause, PublicKey, Result, Tenure, WeakCap};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::records::{ObjectName, Space};
@@ -40,6 +41,8 @@ pub(in crate::durable) struct Instances {
     named: Arc<Register>,
     /// The objects that nothing can rebuild, by the numbers that their grants bear.
     unique: Mutex<HashMap<u128, Unique>>,
+    /// When a stop waits no longer for those of its terms.
+    pub(super) stop_deadline: OnceLock<Instant>,
 }
 
 #[derive(Default)]
@@ -108,6 +111,41 @@ pub(in crate::durable) enum Maker {
     /// It was minted in hand, and the program may go on using it until its tenant has been away, or for good once
     /// another peer has it.
     Program,
+    /// The same, for a type that allows copies. It is dropped only when its name is next opened here.
+    ProgramsCopy,
+}
+
+impl Maker {
+    fn is_program(self) -> bool {
+        matches!(self, Maker::Program | Maker::ProgramsCopy)
+    }
+}
+
+/// An instance whose term is over.
+pub(super) struct Old {
+    tenant: PublicKey,
+    row: Row,
+    object: WeakCap,
+    register: Arc<Register>,
+}
+
+impl Old {
+    /// Returns whether its `Drop` has returned, or it is to stay. This blocks.
+    pub fn try_dropping(&self) -> bool {
+        let Some(object) = self.object.upgrade() else {
+            return !self.register.rows.lock().contains_key(&self.row);
+        };
+        // A restore function may have returned a neighbour's object.
+        let is_own = object.local_peer().is_some_and(|it| it.key() == self.tenant);
+        let Some(pause) = object.pause().filter(|_| is_own) else { return true };
+        // First, since its last method may hand it out.
+        let is_idle = pause.is_idle();
+        object.may_be_held() || is_idle && pause.empty() || {
+            // The program may have called it before it was minted.
+            pause.end_reading_calls();
+            false
+        }
+    }
 }
 
 impl Instances {
@@ -132,6 +170,22 @@ impl Instances {
     pub async fn until_late(&self, space: Space, name: &ObjectName) {
         let key = key(space, name);
         self.named.until(|rows| rows.range((key, 0)..=(key, u64::MAX)).any(|(_, it)| it.is_late)).await
+    }
+
+    /// These tenants' instances that have state outside the ledger.
+    pub(super) fn outside_ledger(&self, tenants: &[PublicKey]) -> Vec<Old> {
+        let of_tenant = |&tenant: &PublicKey| {
+            let (space, rows) = (hash(Space::of(&tenant).all()), self.named.rows.lock());
+            let all = rows.range(((space, [0; 16]), 0)..=((space, [u8::MAX; 16]), u64::MAX));
+            let old = |(row, it): (&Row, &Instance)| Old {
+                tenant,
+                row: *row,
+                object: it.object.clone(),
+                register: self.named.clone(),
+            };
+            Vec::from_iter(all.filter(|(_, it)| matches!(it.maker, Maker::Restore | Maker::Program)).map(old))
+        };
+        tenants.iter().flat_map(of_tenant).collect()
     }
 
     /// Returns the number for its grants.
@@ -171,37 +225,12 @@ impl Services {
             match instance.object.upgrade() {
                 None => self.instances.named.until_dropped(row).await,
                 // Whoever keeps a broken reference must not keep the state, to be dropped at any time.
-                Some(object) if instance.maker != Maker::Program || has_left => {
+                Some(object) if !instance.maker.is_program() || has_left => {
                     // A call that is deleting its facet's object needs some time to answer after that has returned.
                     let for_readers = if has_left { FOR_METHODS } else { 2 * FOR_METHODS };
                     self.drop_once_idle(&object, instance.maker, row, for_readers).await?;
                 }
                 Some(_) => {}
-            }
-        }
-        Ok(())
-    }
-
-    /// After a move's cut: drops a tenant's restored instances, whose `Drop` may write what the next home will read.
-    pub(in crate::durable) async fn drop_restored(&self, tenant: PublicKey) -> Result<()> {
-        let (space, register) = (hash(Space::of(&tenant).all()), &self.instances.named);
-        let all = ((space, [0; 16]), 0)..=((space, [u8::MAX; 16]), u64::MAX);
-        let restored =
-            |(row, it): (&Row, &Instance)| (it.maker == Maker::Restore).then(|| (*row, it.object.clone()));
-        let mut left = Vec::from_iter(register.rows.lock().range(all).filter_map(restored));
-        while !left.is_empty() {
-            let register = register.clone();
-            let is_dropped = move |(row, object): &(Row, WeakCap)| match object.upgrade() {
-                // A restore function may have returned a neighbour's object.
-                Some(object) => {
-                    object.local_peer().is_none_or(|it| it.key() != tenant)
-                        || object.pause().is_none_or(|it| it.empty())
-                }
-                None => !register.rows.lock().contains_key(row),
-            };
-            left = self.blocking(move || Ok(left.into_iter().filter(|it| !is_dropped(it)).collect())).await?;
-            if !left.is_empty() {
-                within(&self.runtime, REVIEW, pending::<()>()).await;
             }
         }
         Ok(())
@@ -219,7 +248,7 @@ impl Services {
         loop {
             // First, since its last method may hand it out.
             let (is_idle, paused) = (pause.is_idle(), pause.clone());
-            if maker == Maker::Program && may_be_held(object)
+            if maker.is_program() && object.may_be_held()
                 || is_idle && self.blocking(move || Ok(paused.empty())).await?
             {
                 return Ok(());
@@ -235,11 +264,6 @@ impl Services {
             within(&self.runtime, REVIEW, pending::<()>()).await;
         }
     }
-}
-
-/// Whether another peer may have a reference to it that still works. No object is dropped under one.
-fn may_be_held(object: &Cap) -> bool {
-    object.was_given_for_good() && object.local_peer().is_some_and(|host| !host.is_removed())
 }
 
 /// Drops an object's state, unless a method keeps hold of it. This blocks.

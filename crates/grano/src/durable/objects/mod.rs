@@ -10,6 +10,7 @@ pub(super) mod log;
 pub(super) mod order;
 pub(super) mod outbox;
 pub(super) mod parcel;
+mod retiring;
 pub(super) mod saved;
 pub(super) mod serving;
 pub(super) mod table;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::join_all;
-use grano_vat::untyped::Raw;
+use grano_vat::untyped::{AsCap, Raw};
 use tokio::time::timeout;
 
 use super::stops::sending;
@@ -56,6 +56,13 @@ impl Drop for Account {
 
 #[grano::object]
 impl Account {
+    /// The amount is in neither place meanwhile.
+    pub async fn lend(&mut self, amount: u32) {
+        self.balance -= amount;
+        sleep(7 * SECOND).await;
+        self.balance += amount;
+    }
+
     pub async fn deposit(&mut self, amount: u32, millis: u64) -> u32 {
         sleep(Duration::from_millis(millis)).await;
         self.balance += amount;
@@ -83,10 +90,28 @@ impl Porter {
     pub async fn wait(_this: &This<Self>) {
         std::future::pending().await
     }
+
+    pub fn child(&self) -> Ref<Child> {
+        Ref::new(Child)
+    }
+}
+
+pub(super) struct Child;
+
+#[grano::object]
+impl Child {
+    pub async fn wait(&self) {
+        std::future::pending().await
+    }
 }
 
 pub(super) fn register(builder: grano::NodeBuilder) -> grano::NodeBuilder {
-    builder.restore(Account::restore).saved::<Porter>().breaks_at_moves::<Porter>()
+    let restore = async |_, key: String| {
+        let account = Account::restore(&key);
+        sleep(if key.starts_with("slow") { 7 * SECOND } else { Duration::ZERO }).await;
+        account
+    };
+    builder.restore_with(restore).saved::<Porter>().breaks_at_moves::<Porter>()
 }
 
 #[tokio::test(start_paused = true)]
@@ -113,14 +138,17 @@ async fn a_call_to_a_method_that_waits_is_answered_when_the_term_ends() -> Resul
         let it = Ring::start().await?;
         it.node(0).peer("carol").await?.create("porter", Porter::default()).await?;
         let holder = if is_neighbour { it.node(0).transient_peer() } else { it.alice.clone() };
-        let waiting = holder.open::<Porter>(it.grant::<Porter>("porter").await?.ticket()).await?.wait();
+        let porter = holder.open::<Porter>(it.grant::<Porter>("porter").await?.ticket()).await?;
+        let waiting = join_all([porter.wait(), porter.child().await?.wait()]);
         sleep(MOMENT).await;
         match is_planned {
             true => it.leave(Change::Drain).await?,
             false => (1..3).for_each(|index| it.network.cut(it.node(0), it.node(index))),
         }
         let outcome = timeout(30 * SECOND, waiting).await;
-        let is_answered = outcome.as_ref().is_ok_and(|it| it.as_ref().is_err_and(|why| !why.did_not_run()));
+        let is_answered = outcome
+            .as_ref()
+            .is_ok_and(|it| it.iter().all(|it| it.as_ref().is_err_and(|why| !why.did_not_run())));
         assert!(is_answered, "{is_planned}, {is_neighbour}: {outcome:?}");
     }
     Ok(())
@@ -302,6 +330,70 @@ async fn an_object_in_hand_cannot_have_both_a_ticket_and_plain_holders() -> Resu
         let opened = holder.open::<Case>(grant.ticket()).await?;
         assert_eq!(Ref::identity(&opened).await?, Ref::identity(&minted).await?);
         give(&holder, &opened, &it.bob).await?.returned().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_running_at_the_cut_leaves_no_instance_behind() -> Result<()> {
+    for change in CHANGES {
+        let (it, key) = (Ring::start().await?, format!("slow {change:?}"));
+        let ticket = it.grant::<Account>(&key).await?.into_ticket();
+        let _opening = tokio::spawn(it.alice.open::<Account>(&ticket).deposit(0, 0));
+        sleep(MOMENT).await;
+        it.leave(change).await?;
+        it.bob.open::<Account>(&ticket).deposit(100, 0).await?;
+        assert_eq!(instances_at_once(&key), 1, "{change:?}");
+    }
+    Ok(())
+}
+
+/// Through its ticket, or through the program's own reference.
+#[tokio::test(start_paused = true)]
+async fn an_object_in_hand_ends_with_its_term_and_shows_no_half_of_a_change() -> Result<()> {
+    for (is_planned, is_own) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (it, key) = (Ring::start().await?, format!("in hand {is_planned} {is_own}"));
+        let carol = it.node(0).peer("carol").await?;
+        let account = carol.host(Account::restore(&key)?);
+        account.deposit(100, 0).await?;
+        let ticket = carol.mint_for(&account, &key).outright().await?.into_ticket();
+        let lender = if is_own { account.clone() } else { it.alice.open(&ticket).await? };
+        let lending = Vec::from_iter((0..if is_planned { 1 } else { 5 }).map(|_| lender.lend(30)));
+        sleep(MOMENT).await;
+        match is_planned {
+            true => it.leave(Change::Drain).await?,
+            false => (1..3).for_each(|index| it.network.cut(it.node(0), it.node(index))),
+        }
+        assert!(join_all(lending).await.pop().unwrap().is_err(), "{key}");
+        assert!(account.deposit(0, 0).await.is_err_and(|it| it.is_broken()), "{key}");
+        assert_eq!(with_row(&key, |row| row.instances), 0, "{key}");
+    }
+    Ok(())
+}
+
+/// As if a method were blocking its thread.
+#[tokio::test(start_paused = true)]
+async fn an_instance_that_is_slow_to_end_costs_no_follower_a_message() -> Result<()> {
+    for (change, seconds) in
+        [(Change::Restart, 15), (Change::Restart, 600), (Change::Drain, 28), (Change::Move, 40)]
+    {
+        let it = Ring::start().await?;
+        let (diary, carol) = (it.open(&it.alice, "diary").await?, it.node(0).peer("carol").await?);
+        let own = carol.load::<Diary>("diary").await?;
+        let work =
+            own.as_cap().gates().iter().find_map(|gate| gate.spec().tenure.clone()).unwrap().instance_work();
+        tokio::spawn(async move {
+            sleep(seconds * SECOND).await;
+            drop(work);
+        });
+        let began = Instant::now();
+        let accepted = sending(&diary, async { it.leave(change).await.unwrap() }).await;
+        assert!(began.elapsed() >= if seconds > 60 { 25 } else { seconds } * SECOND, "{change:?}");
+        assert_eq!(
+            diary.lines().await.map(|it| numbers_of(&it, "alice")),
+            Ok(accepted),
+            "{change:?}, {seconds}"
+        );
     }
     Ok(())
 }

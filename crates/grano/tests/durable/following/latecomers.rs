@@ -79,3 +79,30 @@ async fn a_removal_after_a_restart_and_a_move_waits_long_only_for_a_keeper_that_
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_does_not_wait_for_a_departure_whose_destination_is_silent() -> Result<()> {
+    let it = Ring::start().await?;
+    let dave = it.node(0).peer("dave").await?;
+    let daves = give(&dave, &dave.create("diary", Diary::default()).await?, &it.bob).await?;
+    let (diary, _running) = (it.open(&it.alice, "diary").await?, daves.never());
+    let stopping = async {
+        sleep(SECOND).await;
+        it.network.isolate(it.node(2));
+        sleep(2 * SECOND).await;
+        let began = Instant::now();
+        let leaving = async {
+            while it.server() != Some(1) {
+                sleep(MOMENT).await;
+            }
+            began.elapsed()
+        };
+        tokio::join!(it.node(0).shutdown(), leaving).1
+    };
+    let mut took = Duration::MAX;
+    let both = async { took = tokio::join!(it.node(0).move_peer(&dave, it.node(2).key()), stopping).1 };
+    let accepted = stops::sending(&diary, both).await;
+    assert!(took < 9 * SECOND, "{took:?}");
+    assert_eq!(diary.lines().await.map(|it| numbers_of(&it, "alice")), Ok(accepted));
+    Ok(())
+}
