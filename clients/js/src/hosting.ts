@@ -126,9 +126,13 @@ export class Objects implements Hosting {
   readonly #objects = new Map<Id, Hosted>();
   readonly #calls = new Map<Id, Serving>();
 
-  host(engine: Engine, object: object, roles: Roles = {}): Handle {
+  host(
+    engine: Engine,
+    object: object,
+    roles: Roles = {},
+    name = object?.constructor?.name ?? 'Object',
+  ): Handle {
     const methods = new Callables(object);
-    const name = object.constructor?.name ?? 'Object';
     const id = engine.make(
       'Host',
       name,

@@ -50,7 +50,7 @@ class Client:
 
         `roles` lists the methods that each role allows, for `grano.narrow`. Every role allows those of "any".
         """
-        return Handle(self._engine, self._objects.add(hosted, roles or {}))
+        return Handle(self._engine, self._objects.add(hosted, type(hosted).__name__, roles or {}))
 
     def stream(self, items: Iterable[T] | AsyncIterable[T]) -> Stream[T]:
         """Makes a stream to pass or return. Each item takes a round trip, so send a file in large chunks."""

@@ -100,9 +100,9 @@ class Objects:
         self._on_free: dict[int, Callable[[], None]] = {}
         self._late: dict[int, tuple[_Call, asyncio.Task[None]]] = {}
 
-    def add(self, hosted: object, roles: Roles, on_free: Callable[[], None] | None = None) -> int:
+    def add(self, hosted: object, name: str, roles: Roles, on_free: Callable[[], None] | None = None) -> int:
         """Returns the id of a reference to it."""
-        methods, name = Methods(hosted), type(hosted).__name__
+        methods = Methods(hosted)
         new = self.engine.make("Host", name, list(methods.offered), methods.withheld, list(roles.items()))
         self._objects[new] = methods
         if on_free is not None:

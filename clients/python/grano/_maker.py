@@ -25,7 +25,7 @@ _LOST = "a stream took an item after its reader had left, and that item is lost"
 def make_stream(objects: Objects, items: Iterable[T] | AsyncIterable[T]) -> Handle:
     # It must not hold the handle, which would then never be collected.
     maker = Maker(items, lambda: objects.engine.tell("Drop", new))
-    new: int = objects.add(maker, {"any": ["next"]}, on_free=maker._stop)
+    new: int = objects.add(maker, "Stream", {"any": ["next"]}, on_free=maker._stop)
     return Made(objects.engine, new, maker._beginning, weakref.WeakMethod(maker._call_failed))
 
 

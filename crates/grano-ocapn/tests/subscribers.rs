@@ -354,3 +354,27 @@ async fn a_holder_s_messages_on_a_long_poll_do_not_keep_the_session_open() {
     gate.close(Error::not_delivered("the ledger has moved"));
     eventually("Alice is told", || Ref::failure(&bot).is_some()).await;
 }
+
+#[tokio::test]
+async fn a_listener_is_still_watched_when_one_of_its_two_shares_is_revoked() {
+    let (alice, carol, dave) = tokio::join!(client(), Party::start(), Party::start());
+    let (daves, mut bots) = (dave.peer.host(Bot::default()), Vec::new());
+    let gates = [(); 2].map(|()| Gate::new(GateSpec::default()));
+    for gate in &gates {
+        let gated = Ref::<Bot>::from_cap(daves.as_cap().through(gate).unwrap());
+        bots.push(give(&dave.peer, &gated, &carol.peer).await.unwrap());
+    }
+    let desk = alice.ocapn.open::<Desk>(&carol.ocapn.publish(&carol.peer.host(Desk(bots.clone()))));
+    let listener = alice.peer.host(Doc::default());
+    for bot in 0..2 {
+        desk.bot(bot).keep(&listener).await.unwrap();
+    }
+    // Until then the revocation could come before the second watch.
+    sleep(Duration::from_millis(300)).await;
+    gates[0].close(Error::new(grano::ErrorKind::Revoked, "logged out"));
+    bots[0].broken().await;
+    desk.ping().await.unwrap();
+
+    dave.node.shutdown().await;
+    eventually("Alice is told", || Ref::failure(&desk).is_some()).await;
+}

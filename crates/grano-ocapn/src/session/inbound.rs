@@ -164,6 +164,7 @@ impl Session {
             Ok(call) => {
                 reply.asked = Asked::Call(number);
                 reply.stream = streams::is_read(&call).then(|| target.clone());
+                let call = if reply.stream.is_some() { self.streams.count_in(&target, call) } else { call };
                 let responder = self.responder(reply);
                 (self.calls.deliver(&target, call, responder), None)
             }
@@ -250,7 +251,7 @@ impl Session {
                 self.answers.tell(position, &kept, value.bytes.len(), budget.spare());
             }
         }
-        if let Some(resolver) = reply.resolver {
+        if reply.resolver.is_some() {
             // So do those that we forward to objects of the sender's own.
             let mut theirs = Vec::new();
             if let Some(value) = outcome.as_mut().ok().filter(|_| !reply.is_flushed) {
@@ -268,31 +269,32 @@ impl Session {
                 }));
                 return Ok(());
             }
-            let explain = |why| match reply.asked {
-                Asked::Call(_) => {
-                    Error::failed(format!("the method ran, but its result cannot be sent: {why}"))
-                }
-                _ => why,
-            };
-            let args = match self.cut_streams.sendable(outcome, reply.stream.as_ref(), budget, explain) {
-                Ok(value) => [Value::symbol("fulfill"), value],
-                Err(error) => [Value::symbol("break"), value::reason(&error)],
-            };
-            let args = self.marshal_all(args.into(), false);
-            if reply.asked == Asked::Fetch
-                && let Some(position) = op::position(&args[1], IMPORT_OBJECT)
-                && let Some(object) = self.exported(position)?.cap().cloned()
-                && !self.endpoint.objects.is_stand_in(&object)
-            {
-                self.watches.fetched(position, &object, &self.handle.budget);
-            }
-            let resolution = Op::Deliver { to: Target::Export(resolver), args, answer: None, resolver: None };
-            self.writer.write(self.encode(resolution), reply.unsent);
-            self.let_go(resolver);
-            // A peer that goes on calling must not put the end off.
-            if self.closing.is_none() {
-                self.releases.note_sent();
-            }
+            let sendable = self.streams.sendable(reply, outcome, budget);
+            return sendable.map_or(Ok(()), |it| self.resolve(it));
+        }
+        Ok(())
+    }
+
+    pub(super) fn resolve(&mut self, (reply, value): streams::Sendable) -> Result<(), Violation> {
+        let resolver = reply.resolver.expect("only a reply with a resolver is sent");
+        let args = match value {
+            Ok(value) => [Value::symbol("fulfill"), value],
+            Err(error) => [Value::symbol("break"), value::reason(&error)],
+        };
+        let args = self.marshal_all(args.into(), false);
+        if reply.asked == Asked::Fetch
+            && let Some(position) = op::position(&args[1], IMPORT_OBJECT)
+            && let Some(object) = self.exported(position)?.cap().cloned()
+            && !self.endpoint.objects.is_stand_in(&object)
+        {
+            self.watches.fetched(position, &object, &self.handle.budget);
+        }
+        let resolution = Op::Deliver { to: Target::Export(resolver), args, answer: None, resolver: None };
+        self.writer.write(self.encode(resolution), reply.unsent);
+        self.let_go(resolver);
+        // A peer that goes on calling must not put the end off.
+        if self.closing.is_none() {
+            self.releases.note_sent();
         }
         Ok(())
     }

@@ -47,7 +47,7 @@ use self::references::Exported;
 use self::refusals::Refusals;
 use self::releases::Releases;
 use self::serving::{Calls, Waits};
-use self::streams::CutStreams;
+use self::streams::Streams;
 use self::watches::Watches;
 use self::writer::Writer;
 use crate::Locator;
@@ -98,7 +98,7 @@ struct Session {
     refusals: Refusals,
     watches: Watches,
     piped_sends: PipedSends,
-    cut_streams: CutStreams,
+    streams: Streams,
     waits: Waits,
     releases: Releases,
     has_pings: bool,
@@ -156,7 +156,7 @@ impl Session {
             refusals: Refusals::default(),
             watches: Watches::default(),
             piped_sends: PipedSends::default(),
-            cut_streams: CutStreams::default(),
+            streams: Streams::default(),
             waits: Waits::new(),
             releases: Releases::default(),
             has_pings,
@@ -211,9 +211,17 @@ impl Session {
         self.wind_up(queue);
         let piped_sends = reason.is_none().then(|| std::mem::take(&mut self.piped_sends));
         let (has_pings, losses) = (self.has_pings, std::mem::take(&mut self.losses));
+        let locator = self.handle.locator.clone();
         if let Some(outgoing) = self.into_writer().stop().await {
             let reason = match piped_sends {
-                Some(sends) => sends.last_word().await,
+                Some(sends) => {
+                    let (piped, others) = tokio::join!(sends.last_word(), losses.last_word());
+                    let word = piped.or(others);
+                    // It may be gone, and a WebSocket that has closed carries no abort.
+                    word.inspect(
+                        |why| tracing::warn!(peer = %locator, ?why, "an OCapN peer's goodbye was not clean"),
+                    )
+                }
                 None => reason,
             };
             let reason = OptionFuture::from(reason.map(|reason| losses.add_to(reason))).await;
@@ -271,6 +279,7 @@ impl Session {
                     commands.drain(..).map(|command| self.obey(command)).fold(Ok(()), Result::and)
                 }
                 Some((reply, outcome)) = self.waits.next() => self.answered(reply, outcome),
+                replies = self.streams.released() => replies.into_iter().try_for_each(|it| self.resolve(it)),
                 Some(()) = self.calls.passed.next() => Ok(()),
                 () = self.pressure.eased() => Ok(()),
                 why = &mut gap => self.close_for(why),

@@ -1,15 +1,13 @@
 //! One-way messages on an answer are dropped if that fails. Their sender must not take them for delivered.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc};
 
 use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use grano_vat::{Cap, Error, ErrorKind};
 use tokio::time::timeout;
 
+use super::losses::FOR_GOODBYE;
 use crate::budget::Budget;
-
-/// How long the reply to a goodbye waits for such answers.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct PipedSends {
@@ -54,6 +52,6 @@ impl PipedSends {
             }
             self.loss
         };
-        timeout(PATIENCE, first).await.ok()?
+        timeout(FOR_GOODBYE, first).await.ok()?
     }
 }

@@ -117,11 +117,13 @@ impl Session {
             (ExportId(position), mentions.try_into().or(Err("released more than was sent"))?);
         if position != BOOTSTRAP && self.exports.release(id, mentions).map_err(|malformed| malformed.0)? {
             self.watches.released(position);
-            // A resolver that is let go unused fails its call as it drops.
-            if let Some((Exported::Resolver { has_answer, .. }, _)) = self.exports.remove(id)
-                && has_answer.get()
-            {
-                self.releases.answer(position);
+            match self.exports.remove(id) {
+                // A resolver that is let go unused fails its call as it drops.
+                Some((Exported::Resolver { has_answer, .. }, _)) if has_answer.get() => {
+                    self.releases.answer(position)
+                }
+                Some((Exported::Object(object), _)) => self.streams.forget(&object),
+                _ => {}
             }
         }
         Ok(())

@@ -32,8 +32,11 @@ const WATCH_BYTES: usize = 1024;
 /// Which of a host's objects break together.
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Fate {
-    Local(Gates),
-    Remote(Option<Identity>),
+    Local([Gates; 2]),
+    /// The object, its [path](Cap::path_hash) and its guard. A revocation ends only the watch that has its gate.
+    Remote(Option<Identity>, u64, [Gates; 2]),
+    /// Whichever it has. Any end of that watch is a break, since it stands for others.
+    All,
 }
 
 /// The address of a listener's origin, and the host and fate of what it listens to.
@@ -85,8 +88,8 @@ async fn witness(target: Cap) -> Option<Cap> {
 async fn settled(target: Cap, mut listener: Listener) -> Option<Settled> {
     let object = target.settled().await.ok()?;
     let fate = match object.local_peer() {
-        Some(_) => Fate::Local(object.gates().clone()),
-        None => Fate::Remote(object.identity()),
+        Some(_) => Fate::Local(object.gates_here()),
+        None => Fate::Remote(object.identity(), object.path_hash(), object.gates_here()),
     };
     let (host, mut broken) = (object.host(), when_broken(&object).boxed());
     drop((target, object));
@@ -176,8 +179,8 @@ impl Watches {
         lag: Duration,
         budget: &Arc<Budget>,
     ) {
-        let lag = if matches!(fate, Fate::Local(_)) { LOCAL_LAG } else { lag };
-        let fate = if self.keys.len() < MOST_SUBSCRIPTIONS { fate } else { Fate::Remote(None) };
+        let lag = if matches!(fate, Fate::Local(..)) { LOCAL_LAG } else { lag };
+        let fate = if self.keys.len() < MOST_SUBSCRIPTIONS { fate } else { Fate::All };
         let key = (Arc::as_ptr(&listener).addr(), host, fate);
         if self.keys.insert(key.clone()) {
             let unheard = async move {
@@ -199,10 +202,13 @@ impl Watches {
         self.ends.push(Box::pin(async move {
             let _charge = charge;
             tokio::select! {
-                biased;
-                () = over => (key, false),
-                why = broken => (key, why.is_broken()),
+                           biased;
+                           () = over => (key, false),
+                           why = broken => {
+            let is_break = why.is_broken() || matches!(key, Some((.., Fate::All)));
+            (key, is_break)
             }
+                       }
         }));
     }
 

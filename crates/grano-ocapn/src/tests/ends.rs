@@ -424,3 +424,20 @@ async fn an_abort_says_how_many_one_way_messages_were_read_and_did_not_start() {
     gate.close(grano::Error::not_delivered("its ledger has moved"));
     wire.expect_abort("fetch it again (one-way messages: read=4 not_started=3 unconfirmed=0)").await;
 }
+
+#[tokio::test]
+async fn a_close_is_clean_only_if_every_one_way_message_has_started() {
+    for (is_far, fits) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut scene = Scene::start(is_far).await;
+        scene.permits.add_permits(2);
+        scene.wire.tell(scene.position, if fits { note(1) } else { vec![Syrup::symbol("unknown")] }).await;
+        scene.wire.send(goodbye()).await;
+        let mut reason = None;
+        while let Some(message) = scene.wire.next_raw().await {
+            if let Some(Op::Abort(why)) = Op::from_syrup(message) {
+                reason = Some(why);
+            }
+        }
+        assert_eq!(reason.is_some_and(|why| why.contains("not_started=1")), !fits);
+    }
+}

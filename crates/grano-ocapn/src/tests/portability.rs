@@ -185,6 +185,89 @@ async fn an_unreadable_item_ends_its_stream_for_good_after_the_items_before_it()
 }
 
 #[tokio::test]
+async fn a_read_with_no_count_is_given_one() {
+    struct Numbers;
+
+    #[grano::object]
+    impl Numbers {
+        pub fn count(&self) -> grano::Stream<u32> {
+            grano::Stream::iter(0..80_000)
+        }
+    }
+
+    let host = Host::start().await;
+    host.ocapn.publish_as("numbers", &host.peer.host(Numbers));
+    let mut wire = Site::new("a").await.session(&host).await;
+    let numbers = wire.fetch("numbers").await;
+    let stream = wire.call(numbers, vec![Syrup::symbol("count")]).await.unwrap();
+    let stream = op::position(&stream, IMPORT_OBJECT).unwrap();
+    for _ in 0..2 {
+        wire.call(stream, vec![Syrup::symbol("next")]).await.unwrap();
+    }
+    // Nobody gets this batch.
+    wire.tell(stream, vec![Syrup::symbol("next"), Syrup::Int((2 << 14).into())]).await;
+    assert_broken(wire.call(stream, vec![Syrup::symbol("next")]).await, "another reader");
+}
+
+#[tokio::test]
+async fn a_method_that_is_only_named_next_is_no_stream() {
+    struct Pages(Vec<Vec<f64>>);
+
+    #[grano::object]
+    impl Pages {
+        pub fn next(&mut self) -> Vec<f64> {
+            self.0.remove(0)
+        }
+    }
+
+    let host = Host::start().await;
+    host.ocapn.publish_as("pages", &host.peer.host(Pages(vec![vec![1.5, -0.0], vec![2.5, 3.5]])));
+    let mut wire = Site::new("a").await.session(&host).await;
+    let pages = wire.fetch("pages").await;
+    let mut next = async || wire.call(pages, vec![Syrup::symbol("next")]).await;
+    assert_broken(next().await, "a negative zero");
+    assert!(matches!(next().await, Ok(Syrup::List(items)) if items.len() == 2));
+}
+
+#[tokio::test]
+async fn a_batch_that_is_dropped_for_a_slow_reader_ends_its_stream() {
+    const STREAMS: usize = 40;
+    struct Files;
+
+    #[grano::object]
+    impl Files {
+        pub fn download(&self) -> grano::Stream<String> {
+            grano::Stream::iter(["x".repeat(1 << 20), "the end".into()])
+        }
+    }
+
+    let config = Config { session_bytes: 16 << 20, ..Config::default() };
+    let (host, far) = tokio::join!(Host::with(config, Duration::from_secs(30)), Host::start());
+    let files = grano::testing::give(&far.peer, &far.peer.host(Files), &host.peer).await.unwrap();
+    host.ocapn.publish_as("files", &files);
+    let mut wire = Site::new("a").await.session(&host).await;
+    let (files, mut streams) = (wire.fetch("files").await, std::collections::HashMap::new());
+    let mut downloads = Vec::new();
+    for _ in 0..STREAMS {
+        let stream = wire.call(files, vec![Syrup::symbol("download")]).await.unwrap();
+        downloads.push(op::position(&stream, IMPORT_OBJECT).unwrap());
+    }
+    for stream in downloads {
+        wire.ask(Target::Export(stream), vec![Syrup::symbol("next")]).await;
+        streams.insert(wire.next_resolver, stream);
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let mut dropped = Vec::new();
+    for _ in 0..STREAMS {
+        let Op::Deliver { to: Target::Export(resolver), args, .. } = wire.next_call().await else { panic!() };
+        dropped.extend((args[0].as_symbol() == Some("break")).then(|| streams[&resolver]));
+    }
+    for stream in dropped {
+        assert_broken(wire.call(stream, vec![Syrup::symbol("next")]).await, "too many results");
+    }
+}
+
+#[tokio::test]
 async fn another_node_s_unreadable_one_way_message_spares_its_other_references() {
     let (host, far) = tokio::join!(Host::start(), Host::start());
     let (sender, mut foreign) = (far.node.transient_peer(), Vec::new());

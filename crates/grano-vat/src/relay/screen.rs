@@ -69,6 +69,11 @@ impl Passage {
 }
 
 impl Cap {
+    /// Every gate that this node checks for it: its own, and its guard's.
+    pub fn gates_here(&self) -> [Gates; 2] {
+        [self.gates().clone(), self.guard_gates()]
+    }
+
     /// Refuses a one-way message that its object's [`Screen`] would not let by, while that harms only its sender.
     #[inline]
     pub(crate) fn screen(&self, message: &Message) -> Result<()> {

@@ -15,9 +15,9 @@ impl PartySends {
         Responder(Recipient::Sending(Counted::of(self.0.clone())))
     }
 
-    /// Whether any still awaits its turn, or its host's word.
-    pub fn has_pending(&self) -> bool {
-        self.0.settled().is_none()
+    /// Its losses, unless any still awaits its turn, or its host's word.
+    pub fn settled(&self) -> Option<Lost> {
+        self.0.settled()
     }
 
     /// For a party that is about to be told. Those that are pending count as unconfirmed.
