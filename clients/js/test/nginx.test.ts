@@ -67,11 +67,26 @@ async function useFleet(): Promise<void> {
   await page.exposeFunction('killCarol', () => process.kill(site.carolsPid, 'SIGKILL'));
   await page.evaluate((site) => scenario.shareBehindOneUrl(site, restartProxy), site as Site);
   await page.evaluate((site) => scenario.followTakeover(site, killCarol), site as Site);
+
+  // Her machine loses power too. A new proxy has yet to hear of that.
+  const wall = 'table inet wall { chain in { type filter hook input priority 0; ip daddr 10.0.0.1 drop; }; }';
+  execFileSync('nft', [wall]);
+  await stopNginx();
+  stopNginx = startNginx(folder);
+  await page.evaluate(async (url) => {
+    const opens = () =>
+      new Promise<boolean>((resolve, reject) => {
+        const socket = new WebSocket(url);
+        [socket.onopen, socket.onerror] = [() => resolve(true), () => resolve(false)];
+        setTimeout(reject, 20_000, new Error('the proxy has held a socket for a dead machine'));
+      });
+    for (let opened = 0; opened < 12;) opened += Number(await opens());
+  }, url);
 }
 
 if (process.argv.includes('--inside')) await useFleet();
 else
-  test('one URL at nginx serves a fleet, through a restart of the proxy and a kill', () => {
+  test('one URL at nginx serves a fleet, through a restart of the proxy, a kill and a loss of power', () => {
     const unshare = ['--map-root-user', '--net', '--mount', 'sh', '-ec', MACHINE, 'sh'];
     const { status, stderr } = spawnSync(
       'unshare',

@@ -53,8 +53,9 @@ impl Gateway {
         transport: &Transport,
         places: &mut Places,
     ) -> Found {
+        let reach = |hint: &str| self.peer.vat().links().reach_of(link, hint);
         if self.relay_nodes.is_empty() || self.relay_nodes.contains(&contact.key) {
-            return places.find(now, link, contact);
+            return places.find(now, link, contact, reach);
         }
         let request =
             self.requests.entry(link).or_insert_with(|| Request { began: now, ..Request::default() });
@@ -76,7 +77,7 @@ impl Gateway {
         }
         let has_hope = request.unanswered > 0 || !request.targets.is_empty();
         let is_early = has_hope && now < request.began + HEAD_START;
-        let own = places.find(now, link, &only(contact, |hint| !is_early || hint.starts_with(VIA)));
+        let own = places.find(now, link, &only(contact, |hint| !is_early || hint.starts_with(VIA)), reach);
         let addresses = match (own.addresses, &request.refusal) {
             (own, _) if !request.targets.is_empty() => {
                 Ok([request.targets.clone(), own.unwrap_or_default()].concat())

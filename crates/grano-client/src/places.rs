@@ -5,8 +5,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use grano_transport::route::Found;
-use grano_transport::{Address, NO_ADDRESS, NodeName, Scope, Socket, Target};
-use grano_vat::{Contact, LinkId, Time};
+use grano_transport::{Address, NO_ADDRESS, NodeName, Scope, Socket, TOO_FAR_INSIDE, Target};
+use grano_vat::{Contact, LinkId, Reach, Time};
 
 use crate::seam::{Event, Place};
 
@@ -42,10 +42,17 @@ impl Places {
     }
 
     /// The addresses that are known now. No address waits for another hint's answer.
-    pub fn find(&mut self, now: Time, link: LinkId, contact: &Contact) -> Found {
+    pub fn find(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        contact: &Contact,
+        reach: impl Fn(&str) -> Reach,
+    ) -> Found {
         self.lookups.retain(|_, lookup| now < lookup.asked + FORGOTTEN);
         let (mut addresses, mut problem, mut is_partial) = (Vec::new(), NO_ADDRESS.to_owned(), false);
         for hint in contact.hints.iter().take(MAX_ADDRESSES) {
+            let reach = reach(hint);
             let (hint, label) = Target::read_hint(hint, contact.key);
             let hint = &*if label.is_none() { NodeName::of(contact.key).add_to(hint) } else { hint.into() };
             let new = Lookup { asked: now, answer: None, links: BTreeSet::new() };
@@ -57,7 +64,17 @@ impl Places {
                 self.events.push(Event::Resolve { hint: hint.into() });
             }
             match &lookup.answer {
-                Some(Ok(found)) => addresses.extend(found.iter().map(|&address| Target { address, label })),
+                Some(Ok(found)) => {
+                    for &address in found {
+                        if is_made_up(address) || Scope::reach(address.ip()) <= reach {
+                            addresses.push(Target { address, label });
+                        } else {
+                            problem = format!(
+                                "this client's dial policy does not allow {address}: {TOO_FAR_INSIDE}"
+                            );
+                        }
+                    }
+                }
                 Some(Err(why)) => problem = format!("{hint}: {why}"),
                 None => is_partial = true,
             }

@@ -2,6 +2,8 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use grano_vat::Reach;
+
 /// Why a node that has given no usable hint cannot be dialled.
 pub const NO_ADDRESS: &str = "it has no address. If it only dials out, as a browser or a script does, it needs a relay for its objects to work beyond the nodes that it has dialled";
 
@@ -14,7 +16,19 @@ pub enum Scope {
     Public,
 }
 
+/// Why an address that the dial policy allows is not dialled.
+pub const TOO_FAR_INSIDE: &str = "it is further inside than whoever named it";
+
 impl Scope {
+    /// What it takes to get to `ip`, and what a connection from there shows.
+    pub fn reach(ip: IpAddr) -> Reach {
+        match Self::of(ip) {
+            Some(Self::Loopback) => Reach::Loopback,
+            Some(Self::LinkLocal | Self::Private) => Reach::Private,
+            Some(Self::Public) | None => Reach::Public,
+        }
+    }
+
     /// `None` if the address does not name one machine.
     pub fn of(ip: IpAddr) -> Option<Self> {
         match ip {

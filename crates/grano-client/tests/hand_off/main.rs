@@ -1,6 +1,7 @@
 //! A client takes each part in a hand-off, among real nodes on loopback.
 
 mod binding;
+mod reach;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -56,7 +57,10 @@ struct Site<T> {
 }
 
 async fn site<T: Object<Interface = T> + Interface + Default>() -> Site<T> {
-    let node = Node::builder().temporary().listen("127.0.0.1:0").await.unwrap();
+    site_of(Node::builder().temporary().listen("127.0.0.1:0").await.unwrap()).await
+}
+
+async fn site_of<T: Object<Interface = T> + Interface + Default>(node: Node) -> Site<T> {
     let peer = node.peer("host").await.unwrap();
     let object = peer.host(T::default());
     // With a membrane, what a desk hands on would end with the desk.

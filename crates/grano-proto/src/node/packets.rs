@@ -2,6 +2,7 @@
 
 use grano_wire::{Beacon, CERTIFICATE_DOMAIN, Contact, Error, Pulse, Result};
 
+use crate::Reach;
 use crate::host::Host;
 use crate::ids::LinkId;
 use crate::link::log::{Cursor, Transmit};
@@ -128,6 +129,16 @@ impl<H: Host> Endpoint<H> {
             key: link.remote,
             hints: link.hints.split_whitespace().map(String::from).collect(),
         })
+    }
+
+    /// Notes where the other node has connected from, or has answered.
+    pub fn locate(&mut self, link: LinkId, reach: Reach) {
+        self.on(link.key, |it| it.dial.reach = it.dial.reach.max(reach));
+    }
+
+    /// How far inside one of its [hints](Self::contact) may lead.
+    pub fn reach_of(&mut self, link: LinkId, hint: &str) -> Reach {
+        self.on(link.key, |it| it.dial.hints.of(&it.hints, hint).max(it.dial.reach)).unwrap_or_default()
     }
 
     /// The last batch through which the other side has acknowledged everything, and the last that was sealed.

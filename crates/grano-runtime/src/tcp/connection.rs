@@ -150,10 +150,15 @@ impl Connection {
 
     /// Reads once. Returns whether anything came.
     pub(super) fn read(&mut self, context: &Context, hung_up: bool, scratch: &mut [u8]) -> io::Result<bool> {
-        let Self { stream, phase, .. } = self;
+        let Self { stream, phase, address, .. } = self;
         let mut reply = None;
         let length = stream.read(scratch, &context.counters, |remote, record| {
-            phase.receive(&context.vat, remote, record, &mut reply)
+            let was_open = matches!(phase, Phase::Open(..));
+            phase.receive(&context.vat, remote, record, &mut reply)?;
+            if let (false, Phase::Open(link, _)) = (was_open, &*phase) {
+                context.vat.links().locate(*link, grano_transport::Scope::reach(address.ip()));
+            }
+            Ok(())
         })?;
         if let (Phase::Dialling(link, wanted), Some(remote)) = (&*phase, stream.remote()) {
             if remote != *wanted {

@@ -119,6 +119,11 @@ impl WebSockets {
         self.connections.len() + self.away.len() + self.usher.as_ref().map_or(0, Usher::sockets)
     }
 
+    /// At the first worker: whether any worker has a connection from there.
+    pub(crate) fn has(&self, remote: SocketAddr) -> bool {
+        self.tokens.contains_key(&remote) || self.away.contains_key(&remote)
+    }
+
     /// What they take, here and in the kernel.
     pub(crate) fn bytes(&self) -> usize {
         self.len() * SOCKET_BYTES + self.buffered.get()

@@ -20,6 +20,8 @@ const BURST: Duration = Duration::from_secs(1);
 const WAITING_BYTES: usize = 128 << 10;
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const DIAL_BURST: Duration = Duration::from_secs(10);
+/// A proxy's pages can have 1,000 of 1,024 paths, and leave the rest to nodes.
+const HOSTS_OF_PROXY: u32 = 64;
 
 /// The right by which a guest is attached.
 pub struct Pass {
@@ -92,10 +94,13 @@ impl Guest {
         self.dials.take(now, 1, limits.dials_per_second, DIAL_BURST).is_some()
     }
 
-    /// A host that dials in gets another path only while it has fewer than are still free.
-    pub fn has_room(&self, limits: Limits, dialler: Option<IpAddr>) -> bool {
-        let held = dialler.and_then(|host| self.paths_by_host.get(&host)).unwrap_or(&0);
-        *held < limits.paths.get().saturating_sub(self.paths)
+    /// A host that dials in gets another path only while it has fewer than are still free. It comes with
+    /// whether it is a proxy, which stands for many.
+    pub fn has_room(&self, limits: Limits, dialler: Option<(IpAddr, bool)>) -> bool {
+        let held = dialler.map_or(0, |(host, is_proxy)| {
+            self.paths_by_host.get(&host).unwrap_or(&0) / if is_proxy { HOSTS_OF_PROXY } else { 1 }
+        });
+        held < limits.paths.get().saturating_sub(self.paths)
     }
 
     pub fn add_path(&mut self, host: IpAddr) {

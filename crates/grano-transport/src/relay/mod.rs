@@ -26,6 +26,7 @@ use self::path::Path;
 use crate::admission::host;
 use crate::datagram::{BASE_SIZE, ConnectionId, Datagram, ENVELOPE, Mac, split};
 use crate::noise::Identity;
+use crate::scope::Scope;
 use crate::secret::Secret;
 use crate::socket::{Address, Socket, send_plain};
 use crate::target::Label;
@@ -247,7 +248,9 @@ impl Switchboard {
     /// Adds a path from an address that may be forged, so such paths give way to each other.
     fn admit(&mut self, label: Label, path: Path, limits: Limits) -> Option<()> {
         let (guest, dialler) = (self.guests.get_mut(&path.guest)?, host(path.address.remote));
-        while !guest.has_room(limits, Some(dialler)) {
+        let is_proxy =
+            path.address.is_websocket() && Scope::of(path.address.remote.ip()) != Some(Scope::Public);
+        while !guest.has_room(limits, Some((dialler, is_proxy))) {
             let oldest = guest.newcomers.pop_front()?;
             if self.paths.get(&oldest).is_some_and(|path| !path.is_proved()) {
                 guest.remove_path(host(self.paths.remove(&oldest)?.address.remote));
@@ -294,6 +297,12 @@ impl Switchboard {
         noise: &[u8],
     ) {
         self.probed(id, from).and_then(|path| path.take_response(socket, now, noise));
+    }
+
+    /// After a proxy's restart, each of its pages needs a new path.
+    pub(crate) fn expire_closed(&mut self, now: Time, socket: &dyn Socket) {
+        let closed = self.paths.values_mut().filter(|path| socket.has_closed(path.address));
+        closed.for_each(|path| path.expires = now);
     }
 
     /// Drops what has ended. Call it about once a second.

@@ -221,6 +221,29 @@ fn neither_forged_addresses_nor_one_host_can_take_all_of_a_guests_paths() {
 }
 
 #[test]
+fn a_proxys_pages_get_nearly_all_paths_and_give_them_up_as_their_sockets_close() {
+    struct Restarted;
+
+    impl Socket for Restarted {
+        fn send(&mut self, _: Address, _: &[u8], _: usize) {}
+
+        fn has_closed(&self, address: Address) -> bool {
+            address.is_websocket()
+        }
+    }
+
+    let mut rig = Rig::new("bytes_per_second=1000000000");
+    let node = rig.connect(at(3, 1)).unwrap();
+    for first in [1, 5000] {
+        let pages = (first..first + 1100).map(|port| Address::of_websocket(at(2, port).remote));
+        assert_eq!(pages.filter_map(|page| rig.connect(page)).count(), 1008);
+        rig.board.expire_closed(rig.now, &Restarted);
+        rig.board.tidy(rig.now, |_| true);
+    }
+    assert_eq!(rig.flood(node, at(3, 1)), 100);
+}
+
+#[test]
 fn dials_are_limited() {
     let mut rig = Rig::new("dials_per_second=2");
     assert_eq!((1..100).filter(|&port| rig.dial(2, at(2, port)).is_ok()).count(), 20);
