@@ -2,6 +2,7 @@
 
 With `--relays` it runs two more, each by itself, as relays.
 With `--url URL` the three advertise that, and are at 10.0.0.1 to 10.0.0.3, which must be this machine's.
+Each line of input is a fault for Carol's home, `kill`, `stop` or `move`, and is echoed once that is over.
 
 `GRANO` names the program to run, which is grano-cli's example `desk`.
 """
@@ -11,6 +12,7 @@ import http.client
 import json
 import os
 import random
+import signal
 import subprocess
 import sys
 import tempfile
@@ -38,6 +40,10 @@ def start(folder: Path, port: int, host: str = HOST) -> subprocess.Popen[bytes]:
     text = text.replace("0.0.0.0:", f"{host}:")
     url = URL or f"wss://{HOST}:{PROXY_PORT}/{port}"
     config.write_text(text.replace("advertise = [", f'advertise = ["{url}", '))
+    return run(folder)
+
+
+def run(folder: Path) -> subprocess.Popen[bytes]:
     with (folder / "node.log").open("w") as log:
         return subprocess.Popen(
             [GRANO, "-c", folder, "node"], stdin=subprocess.DEVNULL, stdout=log, stderr=log
@@ -91,7 +97,20 @@ def main() -> None:
             site[name] = grano("-c", folder, "ticket", "mint", "ops", "relay", "default")
             site |= {f"{name}sPid": relay.pid, f"{name}sFolder": str(folder), f"{name}sPort": port}
         print(json.dumps(site), flush=True)
-        sys.stdin.read()
+        names = list(PORTS)
+        home = 0
+        for fault in map(str.strip, sys.stdin):
+            name = names[home]
+            if fault == "move":
+                home = (home + 1) % len(names)
+                grano("-c", folders[name], "tenant", "move", "carol", ADDRESSES[home])
+            else:
+                nodes[name].send_signal({"kill": signal.SIGKILL, "stop": signal.SIGTERM}[fault])
+                nodes[name].wait()
+                nodes[name] = stack.enter_context(run(folders[name]))
+                stack.callback(nodes[name].kill)
+                await_ready(nodes[name], folders[name])
+            print(fault, flush=True)
 
 
 main()

@@ -27,7 +27,7 @@ export interface Reconnecting<T> extends Disposable {
    */
   resuming<I>(
     after: string | 0,
-    follow: (opened: Ref<T>, after: string | 0) => Stream<[position: string, item: I]>,
+    follow: (opened: Ref<T>, after: string | 0) => Stream<[position: unknown, item: I]>,
     options?: Options,
   ): AsyncGenerator<[position: string, item: I], void>;
   /** Stops reopening, as `using` does. Whatever waits for a reference fails. */
@@ -101,8 +101,8 @@ export function keepOpen<T>(engine: Engine, ticket: string): Reconnecting<T> {
           const opened = await current(signal);
           try {
             for await (const item of items(follow(opened, last), { signal })) {
-              [last, setbacks] = [item[0], new Setbacks()];
-              yield item;
+              [last, setbacks] = [item[0] as string, new Setbacks()];
+              yield item as never;
             }
             return;
           } catch (error) {

@@ -1,3 +1,4 @@
+import assert from 'node:assert/strict';
 import { execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { createInterface } from 'node:readline';
@@ -21,16 +22,24 @@ export const startCluster = () => start<Site>();
 export const startClusterWithRelays = () => start<RelayedSite>('--relays');
 export const startClusterBehind = (url: string) => start<Site>('--url', url);
 
-async function start<S>(...options: string[]): Promise<S & AsyncDisposable> {
+interface Cluster extends AsyncDisposable {
+  /** Does that to Carol's home, and resolves once it is over. */
+  cause(fault: 'kill' | 'stop' | 'move'): Promise<void>;
+}
+
+async function start<S>(...options: string[]): Promise<S & Cluster> {
   const child = spawn('python3', [`${CHECKOUT}/clients/cluster.py`, ...options], {
     stdio: ['pipe', 'pipe', 'inherit'],
   });
   const exited = once(child, 'exit');
-  for await (const line of createInterface(child.stdout)) {
-    return {
-      ...JSON.parse(line),
-      [Symbol.asyncDispose]: async () => void (child.stdin.end() && (await exited)),
-    };
-  }
-  throw new Error('the cluster did not start');
+  const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
+  const answer = async (): Promise<string> =>
+    (await lines.next()).value ?? assert.fail('the cluster has ended');
+  const site = {
+    ...JSON.parse(await answer()),
+    [Symbol.asyncDispose]: async () => void (child.stdin.end() && (await exited)),
+  };
+  // A page is given the site's enumerable members, which must be data.
+  const value = async (fault: string) => void (child.stdin.write(`${fault}\n`) && (await answer()));
+  return Object.defineProperty(site, 'cause', { value });
 }

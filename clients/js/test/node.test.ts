@@ -59,6 +59,9 @@ test('in Node', { concurrency: true }, async (all) => {
         me.open<Desk>('').put('plan', plan);
         plan.read_only().anything();
         for await (const [, line] of items(plan.follow())) line satisfies string;
+        const kept = me.keepOpen<Document>('');
+        (await kept.retry((doc) => doc.read())) satisfies string;
+        for await (const [, line] of kept.resuming(0, (doc, after) => doc.follow(after))) line satisfies string;
         // @ts-expect-error
         plan.append(1);`,
       );
