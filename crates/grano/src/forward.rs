@@ -55,7 +55,8 @@ use crate::{Data, Result};
 /// # Waiting
 ///
 /// - A caller's forwards go to one target at a time. So a busy target must not await her later call through the same
-///   facet. Whoever she hands the facet to follows her messages at each target, but not across targets.
+///   facet: a call that has waited 20 s for that is refused as `Overloaded`. Whoever she hands the facet to waits for her
+///   earlier forwards too. If she is on the facet's own node, he follows them only at each target.
 /// - They wait once 1 MiB of hers is unanswered, and one-way ones sooner if the tenant is short of room for running
 ///   methods. After each 15 s with no answer, 8 MiB more go on. After ten minutes with no room, the next is refused.
 ///   Senders on the facet's own node count as one caller.

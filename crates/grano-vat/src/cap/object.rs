@@ -112,6 +112,11 @@ impl Object {
         peer.owed.has_had_facet.store(true, Relaxed);
         let names = self.servant.read().as_ref().map(|it| it.forwarding_methods()).unwrap_or_default();
         Cap(Kind::Object(self.clone())).keep_until_dropped(crate::forward::ForwardingMethods(names));
+        let (id, common, trails) = (self.id(), peer.vat.common.clone(), Arc::default());
+        common.facets.add(id, &trails);
+        let facet = Cap(Kind::Object(self.clone()));
+        facet.keep_until_dropped(trails);
+        facet.keep_until_dropped(scopeguard::guard((), move |()| common.facets.remove(id)));
     }
 
     #[inline(always)]

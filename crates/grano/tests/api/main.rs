@@ -6,6 +6,7 @@ mod credit;
 mod deadlines;
 mod errors;
 mod facet_chains;
+mod facet_targets;
 mod facets;
 mod forks;
 mod forwarded;
