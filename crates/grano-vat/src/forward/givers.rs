@@ -2,6 +2,7 @@
 //!
 //! The mailbox keeps his messages behind hers at the facet, but hers may then wait at a target that his do not go to.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,7 +24,8 @@ const FEW: usize = 64;
 #[derive(Default)]
 pub(crate) struct Facets {
     has_any: AtomicBool,
-    all: Mutex<BTreeMap<ObjectId, Weak<Trails>>>,
+    /// Their [`Trails`]. With that type here, proving a reference `Send` would pass the compiler's limit of depth.
+    all: Mutex<BTreeMap<ObjectId, Weak<dyn Any + Send + Sync>>>,
 }
 
 /// The hand-offs of one facet whose givers may have forwards that have yet to start, by recipient and giver.
@@ -45,7 +47,7 @@ enum Earlier {
 impl Facets {
     pub fn add(&self, object: ObjectId, trails: &Arc<Trails>) {
         self.has_any.store(true, Relaxed);
-        self.all.lock().insert(object, Arc::downgrade(trails));
+        self.all.lock().insert(object, Arc::<Trails>::downgrade(trails));
     }
 
     pub fn remove(&self, object: ObjectId) {
@@ -54,7 +56,7 @@ impl Facets {
 
     #[inline]
     pub fn get(&self, object: ObjectId) -> Option<Arc<Trails>> {
-        self.has_any.load(Relaxed).then(|| self.all.lock().get(&object)?.upgrade())?
+        self.has_any.load(Relaxed).then(|| self.all.lock().get(&object)?.upgrade())??.downcast().ok()
     }
 }
 

@@ -15,25 +15,52 @@ use grano_wire::{Error, Result};
 
 use crate::call::Payload;
 use crate::cap::Session;
+use crate::peer::Peer;
+use crate::vat::Vat;
 
 /// Its call has been charged about this much.
 const SMALL_ANSWER: usize = 1024;
 
-/// For one call from another node.
+/// For one message's method.
 pub(crate) struct Brake {
-    session: Arc<Session>,
+    cause: Cause,
     tick: Option<EventListener>,
 }
 
+enum Cause {
+    Replies(Arc<Session>),
+    Overdraft(Arc<Peer>),
+}
+
+impl Cause {
+    fn vat(&self) -> &Arc<Vat> {
+        match self {
+            Cause::Replies(session) => &session.vat,
+            Cause::Overdraft(peer) => &peer.vat,
+        }
+    }
+}
+
 impl Brake {
+    /// For a call from another node.
     pub fn new(session: &Arc<Session>) -> Brake {
-        Brake { session: session.clone(), tick: None }
+        Brake { cause: Cause::Replies(session.clone()), tick: None }
+    }
+
+    /// For a one-way message from this node. See `overdraft`.
+    pub fn for_own_send(peer: &Arc<Peer>) -> Brake {
+        Brake { cause: Cause::Overdraft(peer.clone()), tick: None }
     }
 
     #[inline]
     fn holds(&self) -> bool {
-        let Session { vat, id, .. } = &*self.session;
-        vat.is_short_of_reply_room.load(Relaxed) && vat.lock().must_hold_replies(*id)
+        match &self.cause {
+            Cause::Replies(session) => {
+                let Session { vat, id, .. } = &**session;
+                vat.is_short_of_reply_room.load(Relaxed) && vat.lock().must_hold_replies(*id)
+            }
+            Cause::Overdraft(peer) => peer.overdraft.lasts(),
+        }
     }
 
     /// Holds back an answer that exists already. Nothing can slow whoever makes those, so a large one for which the
@@ -42,7 +69,7 @@ impl Brake {
         if !self.holds() {
             return Ok(answer);
         }
-        let (vat, bytes) = (self.session.vat.clone(), answer.cost());
+        let (vat, bytes) = (self.cause.vat().clone(), answer.cost());
         let kept = vat.kept_answers.fetch_add(bytes, Relaxed) + bytes;
         scopeguard::defer!(_ = vat.kept_answers.fetch_sub(bytes, Relaxed));
         if bytes > SMALL_ANSWER && kept + vat.lock().accounts.total() > vat.config.memory_budget {
@@ -57,9 +84,9 @@ impl Brake {
     #[inline]
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         while self.holds() {
-            let Brake { session, tick } = self;
+            let Brake { cause, tick } = self;
             mark("a running method waited for replies to leave");
-            ready!(Pin::new(tick.get_or_insert_with(|| session.vat.ticked.listen())).poll(cx));
+            ready!(Pin::new(tick.get_or_insert_with(|| cause.vat().ticked.listen())).poll(cx));
             *tick = None;
         }
         Poll::Ready(())

@@ -3,4 +3,5 @@
 pub(crate) mod brake;
 pub(crate) mod fullness;
 pub(crate) mod meter;
+pub(crate) mod overdraft;
 pub(crate) mod rationing;

@@ -24,6 +24,7 @@ mod membranes;
 mod misuse;
 mod neighbours;
 mod one_way;
+mod overdrafts;
 mod peers;
 mod readiness;
 mod reconnecting;
