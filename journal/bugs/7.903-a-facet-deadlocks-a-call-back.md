@@ -6,10 +6,10 @@
 
 **Cause.** Her forwards go to [one target at a time](../one-target-at-a-time.md). So her call waited for her line to start, which waited for the pad, which waited for her call.
 
-**Fix.** Letting the call pass would bring back the gap of [7.62](7.62-break-leaves-gap-across-targets.md), and the ring runs through two programs' own futures, where no probe can follow it. So a call that has waited 20 s for an earlier forward to another target is refused as `Overloaded`, with an error that names the cause. So are calls behind a one-way forward that has waited as long. No one-way message is refused.
+**Fix.** Letting the call pass would bring back the gap of [7.62](7.62-break-leaves-gap-across-targets.md), and the ring runs through two programs' own futures, where no probe can follow it. So a call that has waited two minutes for an earlier forward to another target is refused as `Overloaded`, with an error that names the cause. So are calls behind a one-way forward that has waited as long. No one-way message is refused.
 
 **Test.** `a_call_back_that_waits_for_its_own_busy_caller_is_refused_and_no_message_is_lost`.
 
-**Cost.** A sound call behind a target that is busy for over 20 s is refused too.
+**Cost.** A sound call behind a target that is busy for longer is refused too. A first limit of 20 s failed the test in which a target is busy for 100 s, so the deadlock now lasts two minutes before its error.
 
 **Left.** A call that a one-way message's method makes cannot be refused without a break, and still waits. So does a flush, as it would on the busy object itself.

@@ -55,7 +55,7 @@ use crate::{Data, Result};
 /// # Waiting
 ///
 /// - A caller's forwards go to one target at a time. So a busy target must not await her later call through the same
-///   facet: a call that has waited 20 s for that is refused as `Overloaded`. Whoever she hands the facet to waits for her
+///   facet: a call that has waited two minutes for that is refused as `Overloaded`. Whoever she hands the facet to waits for her
 ///   earlier forwards too. If she is on the facet's own node, he follows them only at each target.
 /// - They wait once 1 MiB of hers is unanswered, and one-way ones sooner if the tenant is short of room for running
 ///   methods. After each 15 s with no answer, 8 MiB more go on. After ten minutes with no room, the next is refused.

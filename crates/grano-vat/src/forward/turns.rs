@@ -12,8 +12,8 @@ use super::Forward;
 use crate::cap::Cap;
 use crate::wait::either;
 
-/// An outage that a link outlasts is shorter.
-const LONGEST_WAIT: Duration = Duration::from_secs(20);
+/// A target that is merely slow looks the same, so this is long.
+const LONGEST_WAIT: Duration = Duration::from_secs(120);
 
 pub(crate) fn waited_too_long() -> Error {
     Error::overloaded(format_args!(

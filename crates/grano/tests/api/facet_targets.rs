@@ -82,7 +82,7 @@ async fn a_call_back_that_waits_for_its_own_busy_caller_is_refused_and_no_messag
     for (placing, pads) in PLACINGS.into_iter().flat_map(|it| [(it, &[0][..]), (it, &[0, 1])]) {
         let it = stage(placing).await?;
         let consulted = it.first.consult(it.alice.host(Author(it.router.clone(), pads)));
-        assert!(timeout(25 * SECOND, consulted).await.expect("it waits for ever")?, "{placing:?} {pads:?}");
+        assert!(timeout(125 * SECOND, consulted).await.expect("it waits for ever")?, "{placing:?} {pads:?}");
         Ref::flush(&it.router).await?;
         assert_eq!(*it.lines.0.lock(), [0, 1][..pads.len()], "{placing:?} {pads:?}");
     }
