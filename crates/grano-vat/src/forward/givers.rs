@@ -165,12 +165,15 @@ impl Earlier {
     }
 }
 
+/// A trail, and the routes on which it is waited for.
+type Awaited = (Arc<Trail>, Vec<(RouteKey, Proof)>);
+
 /// The trails that one forward follows, each up to a number.
 pub(super) struct Givers(Vec<(Weak<Trail>, u64)>);
 
 impl Givers {
     /// Where their messages have yet to start, other than on `route`.
-    pub fn besides(&self, route: &Cap) -> Vec<(Arc<Trail>, Vec<(RouteKey, Proof)>)> {
+    pub fn besides(&self, route: &Cap) -> Vec<Awaited> {
         let awaited = |(trail, last): &(Weak<Trail>, u64)| {
             let trail = trail.upgrade()?;
             let routes = trail.unstarted_besides(route, *last);
