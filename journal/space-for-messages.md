@@ -29,8 +29,7 @@ All links' space is bounded: 64 KiB each, an equal part of a thirty-second of th
 
 - A quota of `inbox_bytes` still refuses. Space stops coming back at half of it, so that takes many links. A quota of under 4 MiB is not shared out at all.
 - If so many links use their first 64 KiB at once that messages take one and a half times their pool, the rest are refused. With the default budget that takes over 8,000.
-- Small replies, redemptions and a node's own senders take no space.
-- A large reply takes it too, but is judged apart from the inbox, whose busy object may be waiting for it. The runtime cannot see what frees a caller's room, so each link brings one reply a second regardless.
+- Replies, redemptions and a node's own senders take no space.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 9.11 Late answers pass the memory budget
 
-**Found by** the design of [late answers](../late-answers.md).
+**Found by** the design of [late answers](../late-answers.md). It is fixed for forwards, and open for methods.
 
 **How it shows.** A facet passes on 200 replies of 1 MiB to a node that has fallen silent. A host with a budget of 64 MiB holds all of them.
 
@@ -20,14 +20,7 @@ Only a caller whose link or tenant is short of room for replies is held, and an 
 
 The `subscribe` of concepts.md, which a caller can hold for 30 s, was not changed.
 
-## Fixed for replies from other nodes
+## Space for replies was built, and undone
 
-A large reply now leaves only against its link's [space](../space-for-messages.md), and its caller's node grants none while that caller's own replies cannot leave. So it waits at the node that made it, where it is charged and holds back further calls. Forwards no longer lose theirs either.
-
-Uploads had the same fault: each `SavedFile::write` held two batches, charged to nobody, and 400 took a node with a budget of 128 MB to 1.1 GB. One that is waiting for the disk is now charged for those, and further batches wait at their senders. Charging every stream's reader was rejected, since a program's paused streams would slow all its others for good.
-
-**Tests.** `a_facet_keeps_no_more_replies_than_its_budget_has_room_for` now demands that every reply comes, also through a method. `many_uploads_to_a_slow_disk_stay_within_the_budget` is new.
-
-**Cost.** A reply that is larger than its link's space takes one more round trip.
-
-**Still unbounded:** replies of under 32 KiB, which only the quota of questions limits, and those that a program has been given and does not read.
+Large replies took their link's [space](../space-for-messages.md) too, and a caller's node granted none while that caller's own replies could not leave, or while its uploads were behind the disk. Each link still brought one a second, against deadlock. That passed this bug's case, and kept 60 uploads within a budget of 32 MiB.
+A model testing it found two faults that are worse: [9.1011](9.1011-mutual-replies-crawl.md) and [9.1012](9.1012-a-slow-path-stalls-other-replies.md). A next try must not count a reply that only waits for a grant against its maker, and must bound reservations for each link.

@@ -35,8 +35,6 @@ pub enum Resource {
     WaitingBytes,
     /// Large replies that have yet to leave.
     ReplyBytes,
-    /// Large replies to its own calls that have been granted a place, or that the runtime has yet to work through.
-    ComingBytes,
     /// The arguments and state of its running methods.
     RunningBytes,
     /// A link's unacknowledged output.
@@ -108,7 +106,6 @@ impl Resource {
             GrantedBytes,
             WaitingBytes,
             ReplyBytes,
-            ComingBytes,
             RunningBytes,
             LinkOutput,
             LinkBytes,
@@ -133,7 +130,7 @@ impl Resource {
             RunningMethods => (Kind::Calls, 704),
             LinkRows => (Kind::Calls, 1),
             LinkGates => (Kind::Gates, 1),
-            InboxBytes | GrantedBytes | ComingBytes | RunningBytes | LinkBytes => (Kind::Messages, 1),
+            InboxBytes | GrantedBytes | RunningBytes | LinkBytes => (Kind::Messages, 1),
             WaitingBytes => (Kind::Waiting, 1),
             LinkOutput => (Kind::Output, 1),
             ReplyBytes => (Kind::Replies, 1),
@@ -161,7 +158,7 @@ impl Resource {
             Imports => (usize::MAX, "imports"),
             Watches | WatchedSets => (usize::MAX, "watchers"),
             Crossings | GateSets => (usize::MAX, "references that cross a membrane"),
-            ReplyBytes | ComingBytes => (usize::MAX, "replies"),
+            ReplyBytes => (usize::MAX, "replies"),
             Promises => (usize::MAX, "references that have yet to resolve"),
             Answers => (usize::MAX, "calls to answer"),
             LinkGates => (usize::MAX, "other nodes' gates"),

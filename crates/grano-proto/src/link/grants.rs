@@ -27,7 +27,6 @@ pub enum Cover {
 pub struct Want {
     pub lane: Lane,
     pub bytes: usize,
-    pub is_reply: bool,
     pub since: Time,
     pub stage: Stage,
 }
@@ -61,8 +60,6 @@ pub struct Grants {
     reserved_bytes: usize,
     /// The lane that had the last turn.
     last: Option<Lane>,
-    /// When a reply was last granted.
-    pub last_reply: Time,
 }
 
 impl Default for Grants {
@@ -81,7 +78,6 @@ impl Default for Grants {
             reserved,
             reserved_bytes: 0,
             last: None,
-            last_reply: Time(0),
         }
     }
 }
@@ -124,13 +120,8 @@ impl Grants {
         self.kept_bytes += bytes;
     }
 
-    /// The sessions that some is kept for.
-    pub fn keepers(&self) -> impl Iterator<Item = SessionId> {
-        self.kept.keys().copied()
-    }
-
-    pub fn release_kept(&mut self, session: SessionId) {
-        let bytes = self.kept.remove(&session).unwrap_or_default();
+    pub fn release_kept(&mut self, mut may_go: impl FnMut(SessionId) -> bool) {
+        let bytes: usize = self.kept.extract_if(.., |&session, _| may_go(session)).map(|it| it.1).sum();
         (self.kept_bytes, self.owed) = (self.kept_bytes - bytes, self.owed + bytes);
     }
 

@@ -8,15 +8,10 @@ use crate::ids::Lane;
 /// A loan is reviewed after this many ticks.
 const LOAN_TICKS: u8 = 10;
 
-/// Set in the number of a reply, which is otherwise its question's.
-pub const REPLY: u64 = 1 << 63;
-
-/// A message or a large reply for which space has been asked, until it is written or dropped.
+/// A message for which space has been asked, until it is written or dropped.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Asked {
     Waiting(Lane),
-    /// By its serial number among the uploads.
-    WaitingReply(u64),
     Reserved,
     /// It takes the link's space, even if there is none.
     AtOwnRisk,

@@ -45,9 +45,7 @@ pub struct Download {
 pub struct Uploads<H: Host> {
     /// The merely large, and the huge, by a serial number.
     waiting: [Sorted<u64, Upload<H>>; 2],
-    /// Replies that have asked for space.
-    asking: Sorted<u64, Upload<H>>,
-    /// All those, by session.
+    /// The same ones, by session.
     of_sessions: SortedSet<(SessionSlot, u64)>,
     serial: u64,
     /// Boxed, since most links never have one.
@@ -62,18 +60,8 @@ pub struct Uploads<H: Host> {
 
 impl<H: Host> Default for Uploads<H> {
     fn default() -> Self {
-        let (waiting, asking, of_sessions, sending, is_kept, receiving) = Default::default();
-        Uploads {
-            waiting,
-            asking,
-            of_sessions,
-            serial: 0,
-            sending,
-            is_kept,
-            last: 0,
-            is_due: false,
-            receiving,
-        }
+        let (waiting, of_sessions, sending, is_kept, receiving) = Default::default();
+        Uploads { waiting, of_sessions, serial: 0, sending, is_kept, last: 0, is_due: false, receiving }
     }
 }
 
@@ -98,20 +86,10 @@ impl<H: Host> Uploads<H> {
         }
     }
 
-    /// It does not begin until [`Self::let_go`] is called with the result.
-    pub fn push(&mut self, upload: Upload<H>) -> u64 {
+    pub fn push(&mut self, upload: Upload<H>) {
         self.serial += 1;
         self.of_sessions.insert((upload.lane.session, self.serial));
-        self.asking.insert(self.serial, upload);
-        self.serial
-    }
-
-    /// Returns its cost.
-    pub fn let_go(&mut self, serial: u64) -> usize {
-        let upload = self.asking.remove(&serial).expect("it has been pushed");
-        let cost = upload.payload().cost();
-        self.waiting[usize::from(upload.payload().bytes.len() > HUGE)].insert(serial, upload);
-        cost
+        self.waiting[usize::from(upload.payload().bytes.len() > HUGE)].insert(self.serial, upload);
     }
 
     /// The upload whose turn it is, with its index. If it is not finished, [`Self::put_back`] must follow.
@@ -162,8 +140,7 @@ impl<H: Host> Uploads<H> {
         begun.or_else(|| {
             let (_, serial) =
                 self.of_sessions.extract_if((session, 0)..=(session, u64::MAX), |_| true).next()?;
-            let mut all = self.waiting.iter_mut().chain([&mut self.asking]);
-            all.find_map(|waiting| waiting.remove(&serial)).map(|upload| (None, upload))
+            self.waiting.iter_mut().find_map(|waiting| waiting.remove(&serial)).map(|upload| (None, upload))
         })
     }
 }

@@ -3,18 +3,15 @@
 //! A link's space is small, and comes back only while its messages' peers have plenty of room. A message that asks for
 //! its own is charged to its peer's inbox before it leaves. Either is admitted, whatever the budget says by then.
 
-use std::time::Duration;
-
 use grano_wire::{Content, Descriptor, Frame, Malformed, ObjectId, Record, Result, Target, cost};
 
 use crate::accounts::{Fill, Resource};
 use crate::host::Host;
-use crate::ids::{Lane, SessionId, SessionSlot};
+use crate::ids::{Lane, SessionSlot};
 use crate::link::grants::{Cover, Stage, Want};
 use crate::link::incoming::Call;
 use crate::link::intake::Passage;
 use crate::link::lanes::LUMP;
-use crate::link::space::REPLY;
 use crate::link::state::Link;
 use crate::rules::mark;
 use crate::session::Parties;
@@ -22,8 +19,6 @@ use crate::slice::{Slice, Unfinished};
 
 /// No link has a use for more space than this.
 const MOST_SPACE: usize = 32 << 20;
-/// A link brings a reply this often, even if its caller has no room.
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// One step grants this many messages at most, or looks at this many lanes.
 const GRANTS_AT_ONCE: usize = 256;
 
@@ -84,17 +79,6 @@ impl<H: Host> Link<H> {
         }
     }
 
-    /// It is taken in whatever covers it. But its space stays here while its caller has no room for more.
-    pub(crate) fn count_large_reply(&mut self, question: u64, content: &Content<'_>, bytes: usize) {
-        let (number, cost) = (question | REPLY, cost(bytes, Descriptor::each(content.references).count()));
-        let is_short = |&s: &SessionSlot| !self.accounts.has_room_for_coming(self.sessions[s].peer, 0);
-        match self.questions.get(question).map(|it| it.session).filter(is_short) {
-            Some(s) if cost <= self.grants.free() => self.use_cover(s, number, cost, Cover::Space),
-            _ => self.give_space_back(number, cost),
-        }
-        self.grant_next();
-    }
-
     /// Whether to keep an upload of this length so far. Only its last frame shows which message it is.
     pub(crate) fn admits_upload(&self, len: usize) -> bool {
         let account = self.charges.account();
@@ -149,24 +133,18 @@ impl<H: Host> Link<H> {
         bytes: u32,
     ) -> Result<(), Malformed> {
         // A stranger can only call a root, and could otherwise take a whole inbox without sending anything.
-        let is_reply = number & REPLY != 0;
-        let may_ask = |&s: &SessionSlot| match is_reply {
-            true => self.questions.get(number & !REPLY).is_some_and(|it| it.session == s),
-            false => self.sessions[s].exports > 0,
-        };
-        let session = self.named_session(parties).filter(may_ask);
+        let session = self.named_session(parties).filter(|&s| self.sessions[s].exports > 0);
         let Some(s) = session.filter(|_| self.accounts.could_reserve(bytes as usize)) else {
             self.tell(&Frame::Granted { number, is_reserved: false });
             return Ok(());
         };
         let lane = Lane { session: s, object };
-        let want =
-            Want { lane, bytes: bytes as usize, is_reply, since: self.last_tick, stage: Stage::Waiting };
+        let want = Want { lane, bytes: bytes as usize, since: self.last_tick, stage: Stage::Waiting };
         if !self.grants.add_want(number, want) {
             return Err(Malformed("space was asked for twice"));
         }
         self.sessions.hold(s);
-        if self.has_plenty(s, want.bytes) {
+        if self.has_inbox_room(s, want.bytes, Fill::Plenty) {
             self.lend_space(want.bytes);
         }
         self.grant_first(lane);
@@ -180,61 +158,27 @@ impl<H: Host> Link<H> {
         self.offer_space_if_due();
     }
 
-    fn has_plenty(&self, s: SessionSlot, bytes: usize) -> bool {
-        self.has_inbox_room(s, bytes, Fill::Plenty)
-            && self.accounts.has_room_for_coming(self.sessions[s].peer, bytes)
-    }
-
     /// Returns whether it has granted that lane's first.
     fn grant_first(&mut self, lane: Lane) -> bool {
-        let Some((number, want)) = self.grants.first_waiting(lane) else { return false };
-        let is_reserved = if want.is_reply { self.judge_reply(&want) } else { self.judge_message(&want) };
-        let Some(is_reserved) = is_reserved else { return false };
+        let s = lane.session;
+        let Some((number, Want { bytes, since, .. })) = self.grants.first_waiting(lane) else { return false };
+        // The last of the room is for lanes with little here, so that busy objects do not hold up idle ones.
+        let is_light = || self.backlogs.waiting(lane) < LUMP && !self.grants.has_reserved_in(lane, LUMP);
+        let is_reserved = self.has_inbox_room(s, bytes, Fill::Plenty)
+            || self.has_inbox_room(s, bytes, Fill::Some) && is_light();
+        let peer = self.sessions[s].peer;
         if is_reserved {
             self.grants.reserve(number);
-            self.charge_want(&want, want.bytes as isize);
-        } else {
+            self.sessions[s].reserved += bytes;
+            self.accounts.add(peer, Resource::GrantedBytes, bytes);
+        } else if self.accounts.inbox(peer) == 0 && self.last_tick - since > self.node.config.lease {
+            // No message of this peer's is in its way, so it may never have room. It is judged when it comes.
             self.end_reservation(number);
+        } else {
+            return false;
         }
         self.tell(&Frame::Granted { number, is_reserved });
         true
-    }
-
-    /// If it may come now, whether with a reservation.
-    fn judge_message(&self, &Want { lane, bytes, since, .. }: &Want) -> Option<bool> {
-        let s = lane.session;
-        // The last of the room is for lanes with little here, so that busy objects do not hold up idle ones.
-        let is_light = || self.backlogs.waiting(lane) < LUMP && !self.grants.has_reserved_in(lane, LUMP);
-        if self.has_inbox_room(s, bytes, Fill::Plenty)
-            || self.has_inbox_room(s, bytes, Fill::Some) && is_light()
-        {
-            return Some(true);
-        }
-        // If no message of its peer's is in its way, it may never have room. It is judged when it comes.
-        (self.accounts.inbox(self.sessions[s].peer) == 0 && self.last_tick - since > self.node.config.lease)
-            .then_some(false)
-    }
-
-    /// The same. Whatever has the room may be waiting for a reply, so those never stop altogether.
-    fn judge_reply(&mut self, &Want { lane, bytes, since, .. }: &Want) -> Option<bool> {
-        let has_room = self.accounts.has_room_for_coming(self.sessions[lane.session].peer, bytes);
-        (has_room || self.last_tick - since.max(self.grants.last_reply) >= LONGEST_PAUSE).then(|| {
-            self.grants.last_reply = self.last_tick;
-            has_room
-        })
-    }
-
-    fn charge_want(&mut self, want: &Want, change: isize) {
-        let session = &mut self.sessions[want.lane.session];
-        let (sum, resource) = match want.is_reply {
-            true => (&mut session.reserved_replies, Resource::ComingBytes),
-            false => (&mut session.reserved, Resource::GrantedBytes),
-        };
-        *sum = sum.strict_add_signed(change);
-        match usize::try_from(change) {
-            Ok(more) => self.accounts.add(session.peer, resource, more),
-            Err(_) => self.accounts.sub(session.peer, resource, change.unsigned_abs()),
-        }
     }
 
     /// A message has left its inbox.
@@ -274,12 +218,13 @@ impl<H: Host> Link<H> {
             .is_some_and(|it| it.stage != Stage::Waiting)
     }
 
-    fn refund(&mut self, want: &Want) {
-        if want.stage == Stage::Reserved {
-            self.charge_want(want, -(want.bytes as isize));
+    fn refund(&mut self, &Want { lane: Lane { session: s, .. }, bytes, stage, .. }: &Want) {
+        if stage == Stage::Reserved {
+            self.sessions[s].reserved -= bytes;
+            self.accounts.sub(self.sessions[s].peer, Resource::GrantedBytes, bytes);
         }
-        if want.stage != Stage::Void {
-            self.sessions.let_go(want.lane.session);
+        if stage != Stage::Void {
+            self.sessions.let_go(s);
         }
     }
 
@@ -301,10 +246,11 @@ impl<H: Host> Link<H> {
             return;
         }
         self.grant_some(GRANTS_AT_ONCE);
-        let may_go = |&it: &SessionId| self.sessions.live(it).is_none_or(|s| self.has_plenty(s, 0));
-        for session in Vec::from_iter(self.grants.keepers().filter(may_go)) {
-            self.grants.release_kept(session);
-        }
+        let (sessions, accounts) = (&self.sessions, &self.accounts);
+        let has_room = |s: SessionSlot| {
+            accounts.has_inbox_room(sessions[s].peer, 0, sessions[s].undelivered, Fill::Plenty)
+        };
+        self.grants.release_kept(|session| sessions.live(session).is_none_or(has_room));
         self.offer_space_if_due();
     }
 }

@@ -85,7 +85,6 @@ impl<H: Host> Link<H> {
             (Resource::Crossings, session.crossings as usize),
             (Resource::Questions, session.questions as usize),
             (Resource::GrantedBytes, session.reserved),
-            (Resource::ComingBytes, session.reserved_replies),
             (Resource::WaitingBytes, session.waiting),
             (Resource::ReplyBytes, session.unsent_replies),
             (Resource::Certificates, certificates),

@@ -8,11 +8,10 @@ use grano_wire::{Frame, Payload};
 use crate::config::WINDOW;
 use crate::host::Host;
 use crate::ids::{Lane, SessionSlot};
-use crate::link::lanes::{Waiter, is_large};
+use crate::link::lanes::Waiter;
 use crate::link::log::Urgency;
-use crate::link::space::{Asked, REPLY};
+use crate::link::space::Asked;
 use crate::link::state::Link;
-use crate::link::uploads::{Large, Upload};
 use crate::rules::mark;
 
 /// A lane asks for its next messages too, until the link has asked for this many.
@@ -30,7 +29,7 @@ impl<H: Host> Link<H> {
     pub(crate) fn take_space(&mut self, s: SessionSlot, number: u64, payload: &Payload<H::Cap>) -> bool {
         let takes_links = match self.space.asked.get(&number) {
             Some(Asked::Reserved) => return true,
-            Some(Asked::Waiting(_) | Asked::WaitingReply(_)) => false,
+            Some(Asked::Waiting(_)) => false,
             Some(Asked::AtOwnRisk) => true,
             None => self.has_space(s, payload),
         };
@@ -64,38 +63,12 @@ impl<H: Host> Link<H> {
         }
     }
 
-    /// Sends a reply in chunks. A large one waits until it has space.
-    pub(crate) fn upload_reply(&mut self, lane: Lane, question: u64, payload: Payload<H::Cap>) {
-        let (number, bytes) = (question | REPLY, payload.cost() as u32);
-        let may_go = !is_large(&payload) || self.take_space(lane.session, number, &payload);
-        let serial = self.hold_upload(Upload { lane, large: Large::Reply { question, payload }, sent: 0 });
-        if may_go {
-            self.begin_upload(serial);
-        } else {
-            mark("a reply asked for space");
-            self.space.asked.insert(number, Asked::WaitingReply(serial));
-            let want = |session| Frame::Want { session, object: lane.object, number, bytes };
-            self.write_about(self.sessions[lane.session].parties, Some(Urgency::Normal), want);
-        }
-    }
-
     pub(crate) fn on_granted(&mut self, number: u64, is_reserved: bool) {
-        let Some(asked @ (Asked::Waiting(_) | Asked::WaitingReply(_))) = self.space.asked.get_mut(&number)
-        else {
-            return;
-        };
-        match std::mem::replace(asked, if is_reserved { Asked::Reserved } else { Asked::AtOwnRisk }) {
-            Asked::Waiting(lane) => {
-                self.queue_mut(lane).awaits_space = false;
-                self.review(lane);
-                self.pump(lane.session);
-            }
-            Asked::WaitingReply(serial) => {
-                let cost = self.begin_upload(serial);
-                self.space.take(if is_reserved { 0 } else { cost });
-            }
-            Asked::Reserved | Asked::AtOwnRisk => {}
-        }
+        let Some(asked @ &mut Asked::Waiting(lane)) = self.space.asked.get_mut(&number) else { return };
+        *asked = if is_reserved { Asked::Reserved } else { Asked::AtOwnRisk };
+        self.queue_mut(lane).awaits_space = false;
+        self.review(lane);
+        self.pump(lane.session);
     }
 
     /// For a message that leaves its queue unsent.
@@ -103,17 +76,10 @@ impl<H: Host> Link<H> {
         self.space.asked.remove(&number).inspect(|_| self.tell(&Frame::Unwant { number }))
     }
 
-    /// The same for one that may have taken its space.
+    /// The same for one that has taken its space.
     pub(crate) fn put_back_space(&mut self, number: u64, payload: &Payload<H::Cap>) {
-        if matches!(self.want_no_space(number), None | Some(Asked::AtOwnRisk)) {
+        if self.want_no_space(number) != Some(Asked::Reserved) {
             self.space.put_back(payload.cost());
-        }
-    }
-
-    /// For a reply that was to go in chunks, and will not be written.
-    pub(crate) fn put_back_space_of_reply(&mut self, question: u64, payload: &Payload<H::Cap>) {
-        if is_large(payload) {
-            self.put_back_space(question | REPLY, payload);
         }
     }
 

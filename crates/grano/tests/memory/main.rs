@@ -13,4 +13,3 @@ mod scans;
 mod stopped_nodes;
 #[path = "../cases/support.rs"]
 mod support;
-mod uploads;

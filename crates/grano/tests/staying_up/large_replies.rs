@@ -3,7 +3,7 @@
 use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 use grano::testing::{Network, give};
-use grano::{Bytes, Forward, Node, Ref, Trace};
+use grano::{Bytes, ErrorKind, Forward, Node, Ref, Trace};
 use tokio::time::sleep;
 
 use crate::HEAVY;
@@ -59,31 +59,25 @@ impl Reader {
     pub fn read(&self, length: usize) -> Forward<Bytes> {
         self.0.forward().read(length)
     }
-
-    pub async fn fetch(&self, length: usize) -> grano::Result<Bytes> {
-        self.0.read(length).await
-    }
 }
 
-// A facet or a method gets replies of 1 MiB from another node, while its own to its caller cannot leave. What it has no
-// room for waits at that node.
+// A facet gets replies of 1 MiB from another node, while its own to its caller cannot leave. It keeps all that fit.
 #[tokio::test(start_paused = true)]
 async fn a_facet_keeps_no_more_replies_than_its_budget_has_room_for() -> grano::Result<()> {
-    for (reads, is_facet) in [(50, true), (200, true), (200, false)] {
+    for reads in [50, 200] {
         let network = Network::new();
         let node = network.node(Node::builder().memory_budget(64 << 20)).await?;
         let (alice, carol, dave) = (network.peer().await, node.transient_peer(), network.peer().await);
         let reader = offer(&carol, Reader(offer(&dave, File, &carol).await?), &alice).await?;
 
-        let read = |_| if is_facet { reader.read(1_usize << 20) } else { reader.fetch(1_usize << 20) };
-        let replies: Vec<_> = (0..reads).map(read).collect();
+        let replies: Vec<_> = (0..reads).map(|_| reader.read(1_usize << 20)).collect();
         sleep(secs(1) / 4).await;
         network.mute(&carol, &alice);
         sleep(secs(3)).await;
-        let held = node.stats().bytes_received.saturating_sub(node.stats().bytes_sent);
-        assert!(held <= 64 << 20, "it holds {} MiB of {reads}", held >> 20);
         network.heal();
-        assert!(join_all(replies).await.iter().all(Result::is_ok));
+        let (came, lost): (Vec<_>, Vec<_>) = join_all(replies).await.into_iter().partition(Result::is_ok);
+        assert!((50..=64).contains(&came.len()), "{} of {reads} came", came.len());
+        assert!(lost.into_iter().all(|it| it.is_err_and(|error| error.kind() == ErrorKind::Failed)));
     }
     Ok(())
 }

@@ -1,7 +1,5 @@
 //! Writing a file. Its row commits before any chunk, so whatever a crash leaves is found, unused, and deleted.
 
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,9 +15,6 @@ use crate::durable::disk::Margin;
 use crate::durable::leadership::group::{Group, Tenant};
 use crate::durable::{records, task_error};
 
-/// What a stream holds while the disk is behind it: one batch, and the next that it has asked for.
-const IN_HAND: usize = 2 << 20;
-
 pub(super) async fn run(tenant: Arc<Tenant>, mut bytes: Stream<Bytes>) -> Result<SavedFile> {
     let (services, group) = (tenant.services(), || tenant.group.clone());
     services.check_may_save()?;
@@ -28,18 +23,7 @@ pub(super) async fn run(tenant: Arc<Tenant>, mut bytes: Stream<Bytes>) -> Result
     charge.add(cost(0))?;
     let handle = Handle::new(&term, tenant.space, rand::random());
     let (mut chunk, mut number, mut writes) = (Vec::new(), 0, JoinSet::new());
-    let (peer, mut behind) = (tenant.peer()?, None);
-    loop {
-        let next = poll_fn(|context| {
-            let next = pin!(bytes.next()).poll(context);
-            // A stream that is waited for has nothing in hand.
-            behind.take_if(|_| next.is_pending());
-            next
-        });
-        let Some(mut piece) = next.await? else { break };
-        if behind.is_none() && chunk.len() + piece.len() > CHUNK {
-            behind = Some(peer.raw().count_replies(IN_HAND.max(piece.len())));
-        }
+    while let Some(mut piece) = bytes.next().await? {
         charge.add(piece.len() as u64)?;
         while chunk.len() + piece.len() > CHUNK {
             chunk.extend_from_slice(&piece.split_to(CHUNK - chunk.len()));
