@@ -2,8 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use grano_wire::Time;
-
 use crate::config::FIRST_SPACE;
 use crate::ids::{Lane, SessionId, SessionSlot};
 
@@ -27,7 +25,6 @@ pub enum Cover {
 pub struct Want {
     pub lane: Lane,
     pub bytes: usize,
-    pub since: Time,
     pub stage: Stage,
 }
 

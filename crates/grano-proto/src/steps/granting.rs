@@ -19,6 +19,7 @@ use crate::slice::{Slice, Unfinished};
 
 /// No link has a use for more space than this.
 const MOST_SPACE: usize = 32 << 20;
+const SMALL: usize = 4 << 10;
 /// One step grants this many messages at most, or looks at this many lanes.
 const GRANTS_AT_ONCE: usize = 256;
 
@@ -139,7 +140,7 @@ impl<H: Host> Link<H> {
             return Ok(());
         };
         let lane = Lane { session: s, object };
-        let want = Want { lane, bytes: bytes as usize, since: self.last_tick, stage: Stage::Waiting };
+        let want = Want { lane, bytes: bytes as usize, stage: Stage::Waiting };
         if !self.grants.add_want(number, want) {
             return Err(Malformed("space was asked for twice"));
         }
@@ -161,24 +162,20 @@ impl<H: Host> Link<H> {
     /// Returns whether it has granted that lane's first.
     fn grant_first(&mut self, lane: Lane) -> bool {
         let s = lane.session;
-        let Some((number, Want { bytes, since, .. })) = self.grants.first_waiting(lane) else { return false };
-        // The last of the room is for lanes with little here, so that busy objects do not hold up idle ones.
+        let Some((number, Want { bytes, .. })) = self.grants.first_waiting(lane) else { return false };
+        // The last of the room is for lanes with little here, so that busy objects do not hold up idle ones. And it may
+        // take a small message to end the methods that have the rest.
         let is_light = || self.backlogs.waiting(lane) < LUMP && !self.grants.has_reserved_in(lane, LUMP);
-        let is_reserved = self.has_inbox_room(s, bytes, Fill::Plenty)
-            || self.has_inbox_room(s, bytes, Fill::Some) && is_light();
-        let peer = self.sessions[s].peer;
-        if is_reserved {
+        let least = if bytes <= SMALL { Fill::Any } else { Fill::Some };
+        let has_room =
+            self.has_inbox_room(s, bytes, Fill::Plenty) || self.has_inbox_room(s, bytes, least) && is_light();
+        if has_room {
             self.grants.reserve(number);
             self.sessions[s].reserved += bytes;
-            self.accounts.add(peer, Resource::GrantedBytes, bytes);
-        } else if self.accounts.inbox(peer) == 0 && self.last_tick - since > self.node.config.lease {
-            // No message of this peer's is in its way, so it may never have room. It is judged when it comes.
-            self.end_reservation(number);
-        } else {
-            return false;
+            self.accounts.add(self.sessions[s].peer, Resource::GrantedBytes, bytes);
+            self.tell(&Frame::Granted { number, is_reserved: true });
         }
-        self.tell(&Frame::Granted { number, is_reserved });
-        true
+        has_room
     }
 
     /// A message has left its inbox.

@@ -26,6 +26,7 @@ mod neighbours;
 mod one_way;
 mod overdrafts;
 mod peers;
+mod polite_senders;
 mod readiness;
 mod reconnecting;
 mod scheduling;
