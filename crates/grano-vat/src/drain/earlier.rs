@@ -105,7 +105,8 @@ impl Drain {
             return false;
         };
         // A holder also counts its tenants' own messages on her answers, which are best caught up with at once.
-        let awaits_holder = self.roll.awaits_earlier() && !self.has_own_on_promises(state);
+        let awaits_holder =
+            self.roll.awaits_earlier() && (self.was_only_waiting() || !self.has_own_on_promises(state));
         let waits = self.scope(state).shut_since.is_none()
             && (tenure.holds_any_forward() || awaits_holder || !self.earlier_here(state).is_empty());
         let scope = self.scope(state);
