@@ -1,10 +1,11 @@
 // What stands behind the types `Ref` and `Reply`. Their own members are symbols, so that any name can be a method's.
 import { mayBeAheadMs, untilSureMs } from './clock.js';
 import type { Engine } from './engine.js';
-import { Cancelled, Failed, Invalid, toError } from './errors.js';
+import { Cancelled, Failed, GranoError, Invalid, toError } from './errors.js';
 import { readValue } from './reader.js';
 import type { Body, Id, Outcome, Waits } from './seam.js';
 import { admit } from './steps.js';
+import type { Beginning, Tries } from './tries.js';
 import type { CallOptions } from './types.js';
 import { write } from './writer.js';
 
@@ -15,7 +16,19 @@ export const ASYNC_DISPOSE: typeof Symbol.asyncDispose =
 export const ENGINE = Symbol('engine');
 export const ID = Symbol('id');
 export const CANCEL = Symbol('cancel');
+export const STAND_IN = Symbol('stand-in');
+export const TRIES = Symbol('tries');
+export const CALL_FAILED = Symbol('call failed');
+const HEARD = Symbol('heard');
 const INVOKE = Symbol('invoke');
+
+/** A stream that this client makes, as the calls that pass it see it. */
+export interface Passed {
+  readonly beginning: Beginning;
+  [CALL_FAILED](): void;
+}
+
+export const makers = new WeakMap<Target, Passed>();
 
 /** Each name that it does not have itself is a method. */
 abstract class Callable {
@@ -49,6 +62,7 @@ export class Methods extends Callable {
 
 export abstract class Target extends Callable {
   readonly #engine: Engine;
+  #tries: Tries | undefined;
 
   constructor(engine: Engine) {
     super();
@@ -59,9 +73,23 @@ export abstract class Target extends Callable {
     return this.#engine;
   }
 
+  /** Those of the `retry` whose reference it is, or has come from. */
+  get [TRIES](): Tries | undefined {
+    return this.#tries;
+  }
+
+  set [TRIES](tries: Tries | undefined) {
+    this.#tries = tries;
+  }
+
   /** Its id in the core. It throws if there is none. */
   abstract [ID](): Id;
   abstract [DISPOSE](): void;
+
+  /** The same, but a reply that has failed has one too, which is broken and counts its one-way messages. */
+  [STAND_IN](): Id {
+    return this[ID]();
+  }
 
   [INVOKE](method: string, values: unknown[]): Pending {
     return call(this, method, values);
@@ -92,17 +120,22 @@ export class Handle extends Target {
 type Ending = { value: unknown } | { error: unknown };
 type OnValue<T> = ((value: unknown) => T | PromiseLike<T>) | null;
 
-/** A reply. It makes a promise only when asked, so one that nobody awaits is no unhandled rejection. */
+/** A reply. It makes a promise only when asked, so one that nobody awaits is logged, and is no unhandled rejection. */
 export class Pending extends Target {
   #wait = 0;
   #ending: Ending | undefined;
   readonly #waiters: ((ending: Ending) => void)[] = [];
-  /** The reference to its result, until that has come. */
-  #piped: Id | undefined;
+  /** The reference to its result, until that has come and is a reference. */
+  #piped: Handle | undefined;
+  /** What to log its failure as, unless the program has shown that it will hear of it. */
+  #method: string | undefined;
+  #onHeard: (() => void) | undefined;
   #isReleased = false;
   /** Its success says that other nodes have stopped something, as an error may. */
   #isFenced = false;
   #cleanUp: (() => void) | undefined;
+  /** The streams among its arguments. */
+  #passed: Passed[] | undefined;
 
   /** An error in making `fields` becomes its result. */
   static start<Name extends keyof Waits>(
@@ -110,14 +143,19 @@ export class Pending extends Target {
     name: Name,
     fields: () => Waits[Name],
     signal?: AbortSignal,
+    passed?: Passed[],
+    method?: string,
   ): Pending {
     const pending = new Pending(engine);
+    pending.#passed = passed;
+    pending.#method = name === 'Flush' ? 'flush' : method;
     pending.#isFenced = name === 'Revoke' || name === 'Close';
     try {
       if (signal?.aborted) throw new Cancelled('its signal had been aborted');
       pending.#wait = engine.wait((outcome) => pending.#finish(outcome), name, fields());
     } catch (error) {
       pending.#ending = { error };
+      pending.#noteFailure(error);
       return pending;
     }
     if (signal) {
@@ -131,26 +169,55 @@ export class Pending extends Target {
   [ID](): Id {
     if (this.#isReleased) throw new Invalid('the reference has been released');
     if (!this.#ending) {
-      this.#piped ??= this[ENGINE].make('Pipe', this.#wait);
-      return this.#piped;
+      this.#piped ??= new Handle(this[ENGINE], this[ENGINE].make('Pipe', this.#wait));
+      return this.#piped[ID]();
     }
     if ('error' in this.#ending) throw this.#ending.error;
     if (this.#ending.value instanceof Handle) return this.#ending.value[ID]();
     throw new Invalid('the result is not a reference');
   }
 
+  override [STAND_IN](): Id {
+    try {
+      return this[ID]();
+    } catch (error) {
+      if (this.#isReleased || !this.#ending || this.#result()) throw error;
+      const why = error instanceof GranoError ? error : new Invalid(String(error));
+      const engine = this[ENGINE];
+      this.#piped ??= new Handle(engine, engine.make('Unpiped', why.name, why.message, why.isLostForward));
+      return this.#piped[ID]();
+    }
+  }
+
   [CANCEL](): void {
-    if (!this.#ending) this[ENGINE].tell('Cancel', this.#wait);
+    if (this.#ending) return;
+    this[HEARD]();
+    this[ENGINE].tell('Cancel', this.#wait);
+  }
+
+  /** Its failure will reach the program, by itself or as that of a call on it. */
+  [HEARD](): void {
+    this.#method = undefined;
+    this.#onHeard?.();
+  }
+
+  #noteFailure(error: unknown): void {
+    if (this.#method !== undefined) this.#onHeard = this[ENGINE].unheard.add(this, this.#method, error);
+  }
+
+  #result(): Handle | undefined {
+    const value = this.#ending && 'value' in this.#ending && this.#ending.value;
+    return value instanceof Handle ? value : undefined;
   }
 
   [DISPOSE](): void {
     this.#isReleased = true;
-    if (this.#ending && 'value' in this.#ending && this.#ending.value instanceof Handle)
-      this.#ending.value[DISPOSE]();
+    if (this.#ending) (this.#result() ?? this.#piped)?.[DISPOSE]();
   }
 
   // biome-ignore lint/suspicious/noThenProperty: it is there to be awaited.
   then<T, E>(onValue?: OnValue<T>, onError?: OnValue<E>): Promise<T | E> {
+    this[HEARD]();
     return new Promise((resolve, reject) => {
       const settle = (ending: Ending) => {
         const wake = () =>
@@ -175,11 +242,15 @@ export class Pending extends Target {
 
   #finish({ Ok, Err }: Outcome): void {
     try {
-      this.#ending = Ok ? { value: fromBody(this[ENGINE], Ok) } : { error: toError(Err) };
+      this.#ending = Ok ? { value: fromBody(this[ENGINE], Ok, this[TRIES]) } : { error: toError(Err) };
     } catch (cause) {
       this.#ending = { error: new Failed(`the result cannot be read: ${cause}`, { cause }) };
     }
-    if (this.#piped !== undefined) this[ENGINE].tell('Drop', this.#piped);
+    if (this.#result()) this.#piped?.[DISPOSE]();
+    if ('error' in this.#ending) this.#noteFailure(this.#ending.error);
+    // It runs the program's code, which must wait for the end of the core's turn.
+    if (Err) for (const stream of this.#passed ?? []) queueMicrotask(() => stream[CALL_FAILED]());
+    this.#passed = undefined;
     if (this.#isReleased) this[DISPOSE]();
     this.#cleanUp?.();
     for (const settle of this.#waiters.splice(0)) settle(this.#ending);
@@ -196,15 +267,18 @@ function handlerIn<T>(name: string, values: [T?]): T | undefined {
 }
 
 export function call(target: Target, method: string, values: unknown[], options?: CallOptions): Pending {
-  const engine = target[ENGINE];
-  const fields = (): Waits['Call'] => [
-    target[ID](),
-    method,
-    toBody(engine, values),
-    options?.timeoutMs,
-    options?.startWithinMs && options.startWithinMs - mayBeAheadMs(),
-  ];
-  return Pending.start(engine, 'Call', fields, options?.signal);
+  const [engine, tries] = [target[ENGINE], target[TRIES]];
+  const passed: Passed[] = [];
+  const fields = (): Waits['Call'] => {
+    if (target instanceof Pending) target[HEARD]();
+    const [id, body] = [target[ID](), toBody(engine, values, passed)];
+    for (const { beginning } of passed) tries?.add(method, body[0], beginning);
+    const startWithinMs = options?.startWithinMs && options.startWithinMs - mayBeAheadMs();
+    return [id, method, body, options?.timeoutMs, startWithinMs];
+  };
+  const reply = Pending.start(engine, 'Call', fields, options?.signal, passed, method);
+  reply[TRIES] = tries;
+  return reply;
 }
 
 export function targetOf(reference: unknown): Target {
@@ -223,15 +297,20 @@ export function idIn(engine: Engine, reference: Target): Id {
   }
 }
 
-export function toBody(engine: Engine, value: unknown): Body {
+/** It adds this client's own streams to `passed`. */
+export function toBody(engine: Engine, value: unknown, passed?: Passed[]): Body {
   const ids: Id[] = [];
-  const indexOf = (item: object) => (item instanceof Target ? ids.push(idIn(engine, item)) - 1 : undefined);
+  const indexOf = (item: object) => {
+    if (!(item instanceof Target)) return undefined;
+    const maker = makers.get(item);
+    if (maker) passed?.push(maker);
+    return ids.push(idIn(engine, item)) - 1;
+  };
   return [write(value, indexOf).slice(), ids];
 }
 
-export function fromBody(engine: Engine, [bytes, ids]: Body): unknown {
-  return readValue(
-    bytes,
-    ids.map((id) => new Handle(engine, id)),
-  );
+export function fromBody(engine: Engine, [bytes, ids]: Body, tries?: Tries): unknown {
+  const references = ids.map((id) => new Handle(engine, id));
+  for (const reference of references) reference[TRIES] = tries;
+  return readValue(bytes, references);
 }

@@ -6,9 +6,11 @@ mod charges;
 mod heap;
 mod large_values;
 mod listings;
+mod paused_streams;
 mod pending_promises;
 mod saved_objects;
 mod scans;
 mod stopped_nodes;
 #[path = "../cases/support.rs"]
 mod support;
+mod uploads;

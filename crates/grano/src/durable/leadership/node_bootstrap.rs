@@ -11,10 +11,10 @@ use grano_vat::{
 };
 
 use crate::durable::files::{ROOM, lacks_room, tell_room};
-use crate::durable::fleet::Directory;
 use crate::durable::fleet::greetings::{self, GREET};
 use crate::durable::fleet::requests::{self, FLEET};
 use crate::durable::fleet::seeds::{self, ANNOUNCE};
+use crate::durable::fleet::{Directory, relief, stand_ins};
 use crate::durable::leadership::group::{Group, Groups};
 use crate::durable::leadership::hand_over::{PUT_OFF, hear_put_off};
 use crate::durable::leadership::quorum::{OUTLOOK, PAUSE, PLAN};
@@ -376,11 +376,29 @@ impl Transport for Links {
         Box::pin(vigil::end_of(contact(home.clone()), self.0.vat().clone(), self.1.clone(), vigils))
     }
 
+    fn find_keepers(&self) -> grano_ledger::BoxFuture<'static, Result<Vec<Member>, Vec<MemberId>>> {
+        let groups = self.2.get().and_then(Weak::upgrade);
+        Box::pin(async move {
+            // The ledger opens a moment before the node can ask anybody.
+            let Some(groups) = groups else { return Err(Vec::new()) };
+            let found = stand_ins::find_keepers(&groups).await;
+            found.map_err(|silent| silent.into_iter().map(|node| MemberId(node.0)).collect())
+        })
+    }
+
     fn lacks_room(&self, spare: &Member) -> grano_ledger::BoxFuture<'static, bool> {
         let (groups, spare) = (self.2.get().and_then(Weak::upgrade), contact(spare.clone()));
         Box::pin(async move {
             let Some(groups) = groups else { return false };
             lacks_room(&groups.own, &spare).await
+        })
+    }
+
+    fn ask_consent(&self, keeper: &Member) -> grano_ledger::BoxFuture<'static, Result<(), String>> {
+        let (groups, keeper) = (self.2.get().and_then(Weak::upgrade), contact(keeper.clone()));
+        Box::pin(async move {
+            let groups = groups.ok_or("this node is starting or stopping")?;
+            relief::ask_consent(groups, keeper).await.map_err(|error| error.message().into())
         })
     }
 }
