@@ -57,3 +57,24 @@ async fn a_guest_and_her_host_lose_nothing_whenever_each_leaves_and_whatever_the
     }
     Ok(())
 }
+
+/// Not all their passes fit in one call, so some will break.
+#[tokio::test(start_paused = true)]
+async fn a_holder_of_thousands_of_references_to_one_object_is_not_spared() -> Result<()> {
+    let (it, carol, ticket) = carols_journal().await?;
+    let (journal, mut twins) = (it.alice.open::<Journal>(&ticket).await?, Vec::new());
+    for seconds in 1_000..9_000 {
+        let twin = grano::Ref::expires_in(&journal, Duration::from_secs(seconds));
+        grano::Ref::flush(&twin).await?;
+        twins.push(twin);
+    }
+    let sending = async {
+        sleep(10 * STEP).await;
+        twins.iter().step_by(100).filter(|twin| twin.oneway().add(0).is_ok()).count()
+    };
+    let (moved, accepted) = tokio::join!(move_slowly(&it, &carol), sending);
+    moved?;
+    sleep(50 * STEP).await;
+    assert_eq!(it.alice.open::<Journal>(&ticket).lines().await?.len(), accepted);
+    Ok(())
+}
