@@ -1,7 +1,12 @@
 //! Whose an access is, and that it stays the same by every route, on a paused clock.
 
+mod impostors;
+mod listeners;
+mod listings;
+mod namesakes;
 mod page;
 mod putting_back;
+mod routes;
 mod site;
 mod strangers;
 
@@ -14,6 +19,12 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 fn kind<T>(result: Result<T>) -> Option<ErrorKind> {
     result.err().map(|error| error.kind())
+}
+
+#[track_caller]
+fn assert_says<T>(result: Result<T>, text: &str) {
+    let error = result.err().expect("it must fail");
+    assert!(error.message().contains(text), "{error}");
 }
 
 #[track_caller]

@@ -277,6 +277,13 @@ impl Receipt {
         verdict
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.progress
+            .unusual
+            .get(&(self.progress.next - 1))
+            .is_some_and(|it| matches!(it.fate, Fate::Failed(_)))
+    }
+
     pub fn write(mut self, pages: &mut Pages, batch: &mut Batch) {
         self.receipts.runs.insert(self.run, self.progress);
         batch.put(&self.key, &records::to_bytes(&self.receipts));
@@ -306,6 +313,11 @@ pub(in crate::durable) fn outlasts_its_end(
         record.unindex(grant, batch);
     }
     Ok(true)
+}
+
+/// Whether a hidden grant is kept only for its receipts. No listing has it then, so it must not open.
+pub(in crate::durable) fn has_ended(term: &LeaderTerm, grant: GrantKey) -> Result<bool> {
+    Ok(term.read::<Streams>(&grant.space().receipts(grant.id))?.is_some_and(|it| it.ended.is_some()))
 }
 
 /// Deletes a hidden grant that its holder has dropped. Its receipts stay for a while, to show her that no restore has
