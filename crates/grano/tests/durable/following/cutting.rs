@@ -3,39 +3,66 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::join_all;
-use grano_vat::untyped::Raw;
+use grano_vat::untyped::{AsCap, Raw};
 use tokio::time::timeout;
 
 use super::stops::sending;
 use super::*;
 
 /// A database outside the nodes, with a row for each test and change.
-static BALANCES: Mutex<BTreeMap<String, u32>> = Mutex::new(BTreeMap::new());
+static ROWS: Mutex<BTreeMap<String, Row>> = Mutex::new(BTreeMap::new());
+
+#[derive(Default)]
+struct Row {
+    balance: u32,
+    instances: usize,
+    most_instances: usize,
+}
+
+fn with_row<R>(key: &str, work: impl FnOnce(&mut Row) -> R) -> R {
+    work(ROWS.lock().unwrap().entry(key.into()).or_default())
+}
+
+pub(super) fn instances_at_once(key: &str) -> usize {
+    with_row(key, |row| row.most_instances)
+}
 
 /// Caches its row, and writes it once more when it is dropped.
-struct Account {
+pub(super) struct Account {
     key: String,
     balance: u32,
 }
 
 impl Account {
     fn restore(key: &str) -> Result<Self> {
-        Ok(Self { key: key.into(), balance: BALANCES.lock().unwrap().get(key).copied().unwrap_or(0) })
+        with_row(key, |row| {
+            row.instances += 1;
+            row.most_instances = row.most_instances.max(row.instances);
+            Ok(Self { key: key.into(), balance: row.balance })
+        })
     }
 
     fn store(&self) {
-        BALANCES.lock().unwrap().insert(self.key.clone(), self.balance);
+        with_row(&self.key, |row| row.balance = self.balance);
     }
 }
 
 impl Drop for Account {
     fn drop(&mut self) {
         self.store();
+        with_row(&self.key, |row| row.instances -= 1);
     }
 }
 
 #[grano::object]
 impl Account {
+    /// The amount is in neither place meanwhile.
+    pub async fn lend(&mut self, amount: u32) {
+        self.balance -= amount;
+        sleep(7 * SECOND).await;
+        self.balance += amount;
+    }
+
     pub async fn deposit(&mut self, amount: u32, millis: u64) -> u32 {
         sleep(Duration::from_millis(millis)).await;
         self.balance += amount;
@@ -63,10 +90,28 @@ impl Porter {
     pub async fn wait(_this: &This<Self>) {
         std::future::pending().await
     }
+
+    pub fn child(&self) -> Ref<Child> {
+        Ref::new(Child)
+    }
+}
+
+pub(super) struct Child;
+
+#[grano::object]
+impl Child {
+    pub async fn wait(&self) {
+        std::future::pending().await
+    }
 }
 
 pub(super) fn register(builder: grano::NodeBuilder) -> grano::NodeBuilder {
-    builder.restore(Account::restore).saved::<Porter>().breaks_at_moves::<Porter>()
+    let restore = async |_, key: String| {
+        let account = Account::restore(&key);
+        sleep(if key.starts_with("slow") { 7 * SECOND } else { Duration::ZERO }).await;
+        account
+    };
+    builder.restore_with(restore).saved::<Porter>().breaks_at_moves::<Porter>()
 }
 
 #[tokio::test(start_paused = true)]
@@ -82,7 +127,7 @@ pub(super) async fn an_old_instance_overwrites_nothing_that_the_next_has_confirm
         assert!(!slow.await.unwrap_err().did_not_run());
         drop(old);
         sleep(60 * SECOND).await;
-        assert_eq!(BALANCES.lock().unwrap()[&key], 100, "{change:?}");
+        assert_eq!((with_row(&key, |row| row.balance), instances_at_once(&key)), (100, 1), "{change:?}");
     }
     Ok(())
 }
@@ -93,14 +138,17 @@ async fn a_call_to_a_method_that_waits_is_answered_when_the_term_ends() -> Resul
         let it = Ring::start().await?;
         it.node(0).peer("carol").await?.create("porter", Porter::default()).await?;
         let holder = if is_neighbour { it.node(0).transient_peer() } else { it.alice.clone() };
-        let waiting = holder.open::<Porter>(it.grant::<Porter>("porter").await?.ticket()).await?.wait();
+        let porter = holder.open::<Porter>(it.grant::<Porter>("porter").await?.ticket()).await?;
+        let waiting = join_all([porter.wait(), porter.child().await?.wait()]);
         sleep(MOMENT).await;
         match is_planned {
             true => it.leave(Change::Drain).await?,
             false => (1..3).for_each(|index| it.network.cut(it.node(0), it.node(index))),
         }
         let outcome = timeout(30 * SECOND, waiting).await;
-        let is_answered = outcome.as_ref().is_ok_and(|it| it.as_ref().is_err_and(|why| !why.did_not_run()));
+        let is_answered = outcome
+            .as_ref()
+            .is_ok_and(|it| it.iter().all(|it| it.as_ref().is_err_and(|why| !why.did_not_run())));
         assert!(is_answered, "{is_planned}, {is_neighbour}: {outcome:?}");
     }
     Ok(())
@@ -134,7 +182,7 @@ impl Ring {
                 Vec::from_iter((0..3).map(|number| tokio::spawn(callers.write("caller", number))))
             }
             Hindrance::LongCall | Hindrance::SecondMove => vec![tokio::spawn(callers.never())],
-            Hindrance::LateSave => vec![tokio::spawn(callers.toil())],
+            Hindrance::LateSave => vec![tokio::spawn(callers.toil(u32::MAX))],
             Hindrance::SilentReader => {
                 callers.stall(1_500).await?;
                 let scans = (0..60).map(|_| callers.scan(500_000usize));
@@ -262,5 +310,90 @@ pub(super) async fn a_message_that_an_earlier_hold_has_left_is_not_overtaken() -
     (1..3).for_each(|index| it.network.cut(&it.alice, it.node(index)));
     it.leave(Change::Drain).await?;
     assert_eq!(numbers_of(&bobs.lines().await?, "alice"), [0]);
+    Ok(())
+}
+
+/// A plain reference would outlast a takeover, beside the instance that the ticket then opens.
+#[tokio::test(start_paused = true)]
+async fn an_object_in_hand_cannot_have_both_a_ticket_and_plain_holders() -> Result<()> {
+    let it = Ring::start().await?;
+    let carol = it.node(0).peer("carol").await?;
+    for (key, holder) in [("far", it.alice.clone()), ("near", it.node(0).transient_peer())] {
+        let (given, minted) = (carol.host(Case::default()), carol.host(Case::default()));
+        let held = give(&carol, &given, &holder).await?;
+        let refusal = carol.mint_for(&given, key).outright().await.unwrap_err();
+        assert!(refusal.message().contains("two instances") && held.returned().await.is_ok(), "{refusal}");
+
+        let grant = carol.mint_for(&minted, key).outright().await?;
+        let late = async { give(&carol, &minted, &holder).await?.returned().await };
+        assert!(late.await.unwrap_err().message().contains("two instances"));
+        let opened = holder.open::<Case>(grant.ticket()).await?;
+        assert_eq!(Ref::identity(&opened).await?, Ref::identity(&minted).await?);
+        give(&holder, &opened, &it.bob).await?.returned().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_running_at_the_cut_leaves_no_instance_behind() -> Result<()> {
+    for change in CHANGES {
+        let (it, key) = (Ring::start().await?, format!("slow {change:?}"));
+        let ticket = it.grant::<Account>(&key).await?.into_ticket();
+        let _opening = tokio::spawn(it.alice.open::<Account>(&ticket).deposit(0, 0));
+        sleep(MOMENT).await;
+        it.leave(change).await?;
+        it.bob.open::<Account>(&ticket).deposit(100, 0).await?;
+        assert_eq!(instances_at_once(&key), 1, "{change:?}");
+    }
+    Ok(())
+}
+
+/// Through its ticket, or through the program's own reference.
+#[tokio::test(start_paused = true)]
+async fn an_object_in_hand_ends_with_its_term_and_shows_no_half_of_a_change() -> Result<()> {
+    for (is_planned, is_own) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (it, key) = (Ring::start().await?, format!("in hand {is_planned} {is_own}"));
+        let carol = it.node(0).peer("carol").await?;
+        let account = carol.host(Account::restore(&key)?);
+        account.deposit(100, 0).await?;
+        let ticket = carol.mint_for(&account, &key).outright().await?.into_ticket();
+        let lender = if is_own { account.clone() } else { it.alice.open(&ticket).await? };
+        let lending = Vec::from_iter((0..if is_planned { 1 } else { 5 }).map(|_| lender.lend(30)));
+        sleep(MOMENT).await;
+        match is_planned {
+            true => it.leave(Change::Drain).await?,
+            false => (1..3).for_each(|index| it.network.cut(it.node(0), it.node(index))),
+        }
+        assert!(join_all(lending).await.pop().unwrap().is_err(), "{key}");
+        assert!(account.deposit(0, 0).await.is_err_and(|it| it.is_broken()), "{key}");
+        assert_eq!(with_row(&key, |row| row.instances), 0, "{key}");
+    }
+    Ok(())
+}
+
+/// As if a method were blocking its thread.
+#[tokio::test(start_paused = true)]
+async fn an_instance_that_is_slow_to_end_costs_no_follower_a_message() -> Result<()> {
+    for (change, seconds) in
+        [(Change::Restart, 15), (Change::Restart, 600), (Change::Drain, 28), (Change::Move, 40)]
+    {
+        let it = Ring::start().await?;
+        let (diary, carol) = (it.open(&it.alice, "diary").await?, it.node(0).peer("carol").await?);
+        let own = carol.load::<Diary>("diary").await?;
+        let work =
+            own.as_cap().gates().iter().find_map(|gate| gate.spec().tenure.clone()).unwrap().instance_work();
+        tokio::spawn(async move {
+            sleep(seconds * SECOND).await;
+            drop(work);
+        });
+        let began = Instant::now();
+        let accepted = sending(&diary, async { it.leave(change).await.unwrap() }).await;
+        assert!(began.elapsed() >= if seconds > 60 { 25 } else { seconds } * SECOND, "{change:?}");
+        assert_eq!(
+            diary.lines().await.map(|it| numbers_of(&it, "alice")),
+            Ok(accepted),
+            "{change:?}, {seconds}"
+        );
+    }
     Ok(())
 }
