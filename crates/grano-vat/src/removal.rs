@@ -41,6 +41,7 @@ impl Vat {
         for peer in peers {
             if have_moved {
                 state.mark_moved(peer.id);
+                peer.owed.has_left.store(true, SeqCst);
             }
             state.unlist_peer(peer.id);
             let (ending, peer) = (state.end_turns(peer.id), peer.clone());

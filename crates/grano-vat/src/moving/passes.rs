@@ -47,6 +47,13 @@ impl Gate {
     }
 }
 
+impl Tenure {
+    /// Call it before its tenant's passes are made. A later export will get none, so its holder must not count on one.
+    pub fn end_following(&self) {
+        self.has_made_passes.store(true, SeqCst);
+    }
+}
+
 impl Gates {
     fn fit_a_pass(&self) -> bool {
         let fits = |gate: &Arc<Gate>| gate.is_in_a_ledger() || gate.limit().is_some();
@@ -105,6 +112,12 @@ impl Cap {
         })
     }
 
+    /// The same for one that is being exported.
+    #[inline]
+    pub(crate) fn name_for_new_holder(&self) -> Option<ObjectId> {
+        self.lasting_name().filter(|_| !self.gates().tenures().any(|it| it.has_made_passes.load(SeqCst)))
+    }
+
     /// Whether this local reference came through another tenant's share. It follows only if that tenant comes along,
     /// since the next home would otherwise have to hold his gates, and no pass can name a held gate.
     #[inline]
@@ -148,6 +161,9 @@ impl Cap {
         let Kind::Gated(own) = &self.0 else { return Err(grano_proto::moved()) };
         let mut past = first_giver.map_or(Past::Unknown, Past::Bare);
         for Crossed { before, peer, by, through } in crossed.into_iter().rev() {
+            if self.hosted().is_some_and(|(_, host)| host.key != peer) {
+                through.note_neighbours_crossing();
+            }
             let was = Cap::behind(&own.object, past, own.gates.union(&before)?);
             past = was.record(Place::Here { peer, by, through, guard: Gates::default() }, None);
         }
@@ -163,6 +179,11 @@ pub struct Holders {
 }
 
 impl Peer {
+    /// Whether its move would break a reference that another node holds just now.
+    pub fn would_break_references(&self) -> bool {
+        self.vat.lock().has_exports_that_stay(self.id)
+    }
+
     /// Once a stop or a move has made its cut: has `seal` make a pass for each export that follows and each reference
     /// that is `parked`, given its holder.
     pub fn make_passes(
@@ -172,8 +193,13 @@ impl Peer {
     ) -> Holders {
         let (mut left, is_alone) =
             (Vec::new(), self.has_followers.load(SeqCst) && self.vat.lock().host.moves_alone(self.id));
-        let mut seal =
-            |holder, cap: &Cap| if is_alone && cap.needs_neighbour() { None } else { seal(holder, cap) };
+        let mut seal = |holder, cap: &Cap| {
+            if is_alone && (cap.needs_neighbour() || cap.gates().ties_neighbours()) {
+                None
+            } else {
+                seal(holder, cap)
+            }
+        };
         if self.has_followers.load(SeqCst) {
             let mut next = self.vat.lock().followers_of(self.id);
             while let Some(followers) = { next(&mut self.vat.lock()) } {
