@@ -95,7 +95,10 @@ pub(in crate::durable) async fn check_no_stranger_keeps(services: &Services, hom
         ))
     })?;
     let own = status(services, home).map_or((0, 0), |it| (it.term, it.applied));
-    let Some((by, part)) = strangers.iter().find(|(_, part)| part.is_serving || part.progress > own) else {
+    // An empty keeper knows no members. Its force finds its fellow, and goes on from that one's records.
+    let is_fellow = |part: &Part| own.1 == 0 && part.keepers.contains_key(&services.key);
+    let is_later = |part: &Part| part.is_serving || (part.progress > own && !is_fellow(part));
+    let Some((by, part)) = strangers.iter().find(|(_, part)| is_later(part)) else {
         return Ok(());
     };
     let keepers =
