@@ -12,13 +12,16 @@ use crate::site::{Site, eventually};
 #[test]
 fn two_commands_at_once_stop_one_member_at_a_time() {
     let mut site = Site::running(3);
-    for node in 0..3 {
+    for node in [1, 2] {
         start_by_link(&mut site, node);
+        (0..3).for_each(|node| site.await_ready(node));
         // Both checks end together, and a node is then down for long enough to be seen.
         let check = format!(
             "touch checked{node}; for _ in $(seq 200); do [ -e checked1 -a -e checked2 ] || sleep 0.05; done"
         );
-        let start = "mkdir down || touch together; sleep 2; rm -rf down";
+        let other = 3 - node;
+        let is_down = format!("grep -q 'restarting, as' node{other}.log && [ ! -e up{other} ]");
+        let start = format!("sleep 2; {is_down} && touch together; touch up{node}");
         install(&site, node, &format!("if [ $2 = --check ]; then {check}; else {start}; fi"));
     }
     let before = runs(&site);

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::objects::{Shelf, builder, eventually};
 
+mod churn;
 mod retirements;
 mod tickets;
 mod yard;

@@ -43,6 +43,16 @@ impl Yard {
         it
     }
 
+    /// Gives a new node its key and its settings, and returns its number.
+    pub fn plan_another(&mut self, like: usize, keepers: [usize; 2]) -> usize {
+        let files =
+            Files { fleet: self.files(like).fleet, keepers: self.contacts(keepers), ..Files::default() };
+        self.keys.push(self.network.key());
+        self.files.push(Arc::new(files.into()));
+        self.nodes.push(None);
+        self.nodes.len() - 1
+    }
+
     pub async fn running(seed: u64, size: usize) -> Self {
         let mut it = Self::plan(seed, size).await;
         it.start_all().await;
