@@ -1,15 +1,13 @@
-# 2.484: retiring a lost node can strand one that it kept for (open)
+# 2.484: a home stayed down beside a keeper that was lost and retired
 
 **Found by** a model that added and retired nodes at random beside faults, with seeds 54101 to 54104.
 
-A lost node can be retired while a node that it kept for is down too. The command says that the absent one will catch up. But that one may come back as `starting` and stay so, until an operator forces its ledger. Forcing recovered it, with nothing lost.
+**How it showed.** The home was down while that keeper was retired, and came back as `starting` until an operator forced it.
 
-**Cause.** The retirement has no part in it. A start must hear both other members, unless one of them can vouch that it has forgotten nothing ([13.5](13.5-restart-beside-dead-keeper.md)).
-A clean stop leaves that word with only one keeper, in memory, and erases its pledge. If that keeper is the one that is lost, nobody can vouch. By reading, the same holds after a crash if the other keeper has restarted since.
-The node must serve before it can replace a keeper, so the news of the retirement waits too.
+**Cause.** A start must hear both other members, unless one can vouch that it has forgotten nothing ([13.5](13.5-restart-beside-dead-keeper.md)). The keeper that could was the lost one.
 
-**Not built:** counting a retired member as one that has answered with an empty disk. That would end it, and fits the rule of one lost disk at a time if the member was really lost.
-But a node may have been replaced as a keeper before it retired. A home that is put back to a copy from before then would take it for a lost member, and could go on with another former keeper, beside the real group. That takes only one old disk.
-A fix must tell those apart, as by naming in the retirement the ledgers that still had it as a member, and needs scripts in the ledger's simulation.
+**Fix.** A silent keeper that has retired counts as one with an empty disk, if the other two members have sound records that name it. The operator has given that disk up. This was left out before, since a home's old disk could then go on with a former keeper. Now [a home beside an empty keeper asks its fleet](../former-keepers.md), which finds the present ones.
 
-Its expected failure is `retirement_strands_ward.rs`.
+**Test.** `a_home_comes_back_though_the_keeper_that_could_vouch_for_it_was_lost_and_retired`, and for the danger `a_rolled_back_home_does_not_go_on_beside_a_former_keeper_and_a_retired_one`, in `grano/tests/durable/virtual_time/retirements.rs`.
+
+**Cost.** Retiring a node as lost counts as the loss of its disk, also for the ledgers that it kept.

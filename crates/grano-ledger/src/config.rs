@@ -46,6 +46,11 @@ pub trait Transport: Send + Sync + 'static {
         Box::pin(async { Ok(()) })
     }
 
+    /// Whether the operator has given that node and its disk up for good.
+    fn has_retired(&self, _node: MemberId) -> bool {
+        false
+    }
+
     /// Whether `spare` is known to have no room for a copy of this node's records. It must not hang.
     fn lacks_room(&self, _spare: &Member) -> BoxFuture<'static, bool> {
         Box::pin(async { false })

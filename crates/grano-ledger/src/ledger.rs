@@ -105,6 +105,11 @@ impl Ledger {
         self.node().host.keepers()
     }
 
+    /// Replaces those, until a restart. It changes no group that has three members.
+    pub fn set_keepers(&self, keepers: [Member; 2]) {
+        self.node().host.set_keepers(keepers.into());
+    }
+
     /// Who really keeps this node's group. `None` unless it leads that, since its records may be of any age.
     pub fn keeping(&self) -> Option<crate::Keeping> {
         let node = self.node();

@@ -16,9 +16,10 @@ fn no_force_puts_an_old_folder_in_place_of_a_ledger_that_new_keepers_serve() {
     (0..5).for_each(|node| site.await_ready(node));
     site.run("call plan.ticket append new").text();
     site.run("ticket revoke carol revoked.ticket").text();
-    for keeper in [1, 2] {
-        site.run(&format!("-c node{keeper} fleet retire {}", site.address(keeper))).text();
-        site.stop(keeper, Signal::KILL);
+    for (old, new) in [(1, 3), (2, 4)] {
+        site.stop(old, Signal::KILL);
+        let new = site.run(&format!("-c node{new} id")).text();
+        site.run(&format!("keeper replace {} {}", key(&site, old), new.trim())).text();
     }
 
     let mut advice = String::new();

@@ -7,7 +7,12 @@ use std::collections::BTreeMap;
 
 use super::{Group, spares, verdict::Reports};
 use crate::{
-    Member, MemberId, Result, codec, keys, raft::Membership, rule::Rule, store::Until, time::ms, wire::Report,
+    Member, MemberId, Result, codec, keys,
+    raft::Membership,
+    rule::Rule,
+    store::Until,
+    time::ms,
+    wire::{Report, Spares},
 };
 
 impl Group {
@@ -26,6 +31,46 @@ impl Group {
         if let Some(keepers) = self.estranged_keepers().filter(|keepers| keepers.len() == 2) {
             self.host.set_keepers(keepers);
         }
+    }
+
+    /// A report for a silent keeper that has retired, which is that of an empty disk. The operator has given its disk up,
+    /// and it will never answer. Beside any empty keeper, the home must also hear its fleet.
+    ///
+    /// The other two members must both have records, so that this never makes a first start.
+    pub(super) fn speak_for_retired(
+        &self,
+        members: &[Member],
+        reports: &Reports,
+    ) -> Option<(MemberId, Report)> {
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            members.iter().map(|it| it.id).partition(|id| reports.contains_key(id));
+        let (&[_, _], &[keeper]) = (&heard[..], &silent[..]) else { return None };
+        let is_sound = |it: &Report| it.last_log.is_some() && it.doubt.is_none() && it.names(keeper);
+        if keeper == self.home
+            || !heard.iter().all(|id| is_sound(&reports[id]))
+            || !self.host.transport.has_retired(keeper)
+        {
+            return None;
+        }
+        let empty = Report {
+            speaker: self.speaker(None),
+            bequests: Vec::new(),
+            successors: Vec::new(),
+            history: None,
+            doubt: None,
+            left: Vec::new(),
+            is_forced: false,
+            term: 0,
+            last_log: None,
+            membership: Membership::default(),
+            founders: Vec::new(),
+            awaited: Vec::new(),
+            spares: Spares::default(),
+            replaced_by: None,
+            invited: None,
+            running: None,
+        };
+        Some((keeper, empty))
     }
 
     /// Returns the nodes of the fleet that take part in this home's group, once enough have answered.

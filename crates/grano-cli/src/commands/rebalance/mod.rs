@@ -83,8 +83,8 @@ pub(super) async fn run(admin: &Ref<Admin>, options: Rebalance, output: Output) 
             report.moves.extend(moves.iter().map(|it| row(it, &nodes, None)));
             break;
         }
-        report.moves.extend(carry_out(admin, &moves, &nodes, &loads).await?);
-        last = look(admin, &options).await?;
+        report.moves.extend(carry_out(admin, &moves, &nodes, &loads).await.map_err(partly)?);
+        last = look(admin, &options).await.map_err(partly)?;
     }
     let reading = |node: &NodeLoad| {
         node.load.as_ref().map(|load| Reading { tenants: load.tenants, wait_ms: load.wait_s * 1e3 })
@@ -102,6 +102,10 @@ pub(super) async fn run(admin: &Ref<Admin>, options: Rebalance, output: Output) 
             Err(Failure::new(Exit::Failed, format!("moves that failed: {failed}. It is safe to repeat this")))
         }
     }
+}
+
+fn partly(why: Failure) -> Failure {
+    why.for_started().context("some tenants may have moved, and it is safe to repeat this")
 }
 
 fn row(it: &Move, nodes: &[&NodeLoad], error: Option<String>) -> MoveRow {

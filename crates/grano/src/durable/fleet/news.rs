@@ -180,7 +180,7 @@ impl Services {
     }
 
     /// Whether it has retired, and the operator has not listed it again.
-    pub(super) fn has_left(&self, node: PublicKey) -> bool {
+    pub fn has_left(&self, node: PublicKey) -> bool {
         self.knows_retired(&node) && !self.directory.fleet.borrow().has(node)
     }
 }

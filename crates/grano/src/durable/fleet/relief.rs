@@ -9,13 +9,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use grano_ledger::{Keeping, MemberId};
+use grano_ledger::{Keeping, Member, MemberId, Phase};
 use grano_vat::{Contact, Error, PublicKey, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::FleetChange;
 use super::requests::Request;
+use super::{FleetChange, stand_ins};
 use crate::durable::leadership::group::Groups;
 use crate::durable::leadership::stays;
 use crate::durable::{Services, contact, ledger_error, member};
@@ -87,6 +87,10 @@ impl Services {
     async fn save_keepers(&self) -> Result<Vec<Contact>> {
         let keepers = soon(async || self.settled_keepers()).await?;
         self.record(FleetChange::Keepers(keepers.clone())).await.map(|()| keepers)
+    }
+
+    fn go_by(&self, keepers: Vec<Member>) {
+        keepers.try_into().into_iter().for_each(|both| self.ledger.set_keepers(both));
     }
 
     /// Succeeds only if this node's ledger can do without that one.
@@ -198,6 +202,18 @@ pub(super) async fn replace_if_keeper(
     Err(failure)
 }
 
+/// A home that is rebuilt from an old folder may wait for keepers that have retired. It then calls the two that the fleet
+/// names, and saves them once it leads. Returns whether it has asked in vain.
+async fn find_successors(groups: &Arc<Groups>) -> bool {
+    let services = &groups.own.services;
+    let is_starting = || matches!(services.ledger.status()[0].phase, Phase::Starting(_));
+    if !(is_starting() && services.ledger.keepers().iter().any(|it| services.has_left(PublicKey(it.id.0)))) {
+        return false;
+    }
+    let found = stand_ins::find_keepers(groups).await.ok().filter(|found| found.len() == 2 && is_starting());
+    found.map(|keepers| services.go_by(keepers)).is_none()
+}
+
 /// While this node leads its ledger: replaces each keeper that has retired, and has the program save keepers that it
 /// does not know of. It never returns.
 pub(super) async fn tend_keepers(groups: &Arc<Groups>, mut saved: Vec<Contact>, spares: &[Contact]) {
@@ -209,11 +225,17 @@ pub(super) async fn tend_keepers(groups: &Arc<Groups>, mut saved: Vec<Contact>, 
     let mut has_warned = false;
     loop {
         sleep(if has_warned { AFTER_FAILURE } else { TEND_EVERY }).await;
-        let Ok(keepers) = services.settled_keepers() else { continue };
+        let Ok(keepers) = services.settled_keepers() else {
+            if find_successors(groups).await {
+                sleep(AFTER_FAILURE).await;
+            }
+            continue;
+        };
         let tending = async {
             if !keys(&keepers).is_subset(&(&keys(&saved) | &keys(spares))) {
                 let _one_at_a_time = services.relieving.lock().await;
                 saved = services.save_keepers().await?;
+                services.go_by(saved.iter().cloned().map(member).collect());
             }
             for keeper in keepers.iter().filter(|it| services.has_left(it.key)) {
                 if !groups.own.has_retired()? {

@@ -394,6 +394,11 @@ impl Transport for Links {
         })
     }
 
+    fn has_retired(&self, node: MemberId) -> bool {
+        let groups = self.2.get().and_then(Weak::upgrade);
+        groups.is_some_and(|groups| groups.own.services.has_left(PublicKey(node.0)))
+    }
+
     fn ask_consent(&self, keeper: &Member) -> grano_ledger::BoxFuture<'static, Result<(), String>> {
         let (groups, keeper) = (self.2.get().and_then(Weak::upgrade), contact(keeper.clone()));
         Box::pin(async move {

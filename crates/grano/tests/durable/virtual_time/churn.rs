@@ -196,7 +196,7 @@ impl Churn {
 
 #[test]
 fn every_ledger_keeps_its_data_and_three_live_members() {
-    let seeds = std::env::var("GRANO_CHURN_SEEDS").unwrap_or("0..3".into());
+    let seeds = std::env::var("GRANO_CHURN_SEEDS").unwrap_or("2..7".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");

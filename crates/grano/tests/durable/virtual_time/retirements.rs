@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use grano::{Fleet, Result};
+use grano::{Fleet, Node, Result};
 use tokio::time::sleep;
 
 use super::SECOND;
 use super::yard::Yard;
-use crate::objects::eventually;
+use crate::objects::{Shelf, eventually};
 
 #[track_caller]
 fn assert_needed(outcome: Result<()>) {
@@ -132,5 +132,75 @@ async fn a_repeated_retirement_waits_for_the_heirs_copy() -> Result<()> {
     eventually("it serves", async || it.node(0).ledger_status()[0].is_serving).await;
     let refusal = it.retire(1, &[]).await.expect_err("it has retired");
     assert!(refusal.message().contains("no full copy"), "{refusal}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_home_comes_back_though_the_keeper_that_could_vouch_for_it_was_lost_and_retired() -> Result<()> {
+    let mut it = Yard::running(1, 6).await;
+    let (ticket, alice) = (it.furnish(0).await?, it.network.peer().await);
+    it.network.cut(it.node(0), it.node(2));
+    assert_eq!(alice.open::<Shelf>(&ticket).bump().await?, 1);
+    sleep(SECOND).await;
+    // A stop leaves its word with the keeper that it has heard from last.
+    it.nodes[0].take().unwrap().close().await;
+    it.lose(1).await;
+    let serves = |node: &&Node| {
+        node.ledger_status().iter().any(|ledger| ledger.home == it.key(1) && ledger.is_serving)
+    };
+    let stand_in = || it.nodes.iter().flatten().find(serves);
+    eventually("a keeper stands in", async || stand_in().is_some()).await;
+    stand_in().unwrap().retire_node(it.key(1), &[]).await?;
+
+    it.start(0).await;
+    eventually("it has replaced that keeper", async || it.is_whole(0) && !it.keepers(0).contains(&1)).await;
+    assert_eq!(alice.open::<Shelf>(&ticket).bump().await?, 2);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rolled_back_home_does_not_go_on_beside_a_former_keeper_and_a_retired_one() -> Result<()> {
+    let mut it = Yard::running(1, 7).await;
+    let (ticket, alice, first) = (it.furnish(0).await?, it.network.peer().await, it.files(0));
+    it.copy_aside(0).await;
+    eventually("it serves", async || it.is_whole(0)).await;
+    // It never hears that it has been replaced.
+    it.kill(2).await;
+    it.node(0).replace_keeper(it.key(2), it.contact(4)).await?;
+    it.node(0).replace_keeper(it.key(1), it.contact(3)).await?;
+    assert_eq!(alice.open::<Shelf>(&ticket).bump().await?, 1);
+    eventually("it retires", async || it.retire(1, &[]).await.is_ok()).await;
+    it.lose(1).await;
+    it.lose(0).await;
+    it.put_back(0);
+    it.edit(0, |files| *files = first);
+    for node in [0, 2] {
+        it.start(node).await;
+    }
+    eventually("it serves", async || it.node(0).ledger_status()[0].is_serving).await;
+    assert_eq!(it.keepers(0), [3, 4].into());
+    assert_eq!(alice.open::<Shelf>(&ticket).bump().await?, 2);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_home_whose_folder_names_only_retired_keepers_catches_up() -> Result<()> {
+    for has_old_records in [false, true] {
+        let mut it = Yard::running(1, 6).await;
+        let (ticket, alice, first) = (it.furnish(0).await?, it.network.peer().await, it.files(0));
+        it.copy_aside(0).await;
+        eventually("it serves", async || it.is_whole(0)).await;
+        retire_first_keepers(&mut it).await?;
+        assert_eq!(alice.open::<Shelf>(&ticket).bump().await?, 1);
+        it.lose(0).await;
+        if has_old_records {
+            it.put_back(0);
+        }
+        it.edit(0, |files| *files = first);
+        it.start(0).await;
+        eventually("it serves", async || it.is_whole(0) && it.indices(&it.files(0).keepers) == [3, 4].into())
+            .await;
+        assert_eq!(alice.open::<Shelf>(&ticket).bump().await?, 2);
+    }
     Ok(())
 }
