@@ -1,13 +1,9 @@
-# 2.832: a rebalance followed noise
+# 2.832: a rebalance can follow noise (open)
 
 **Found by** a model that ran a fleet from the manual, on a machine that was short of cores.
 
-**How it showed.** The nodes were nearly idle. One plan would have moved 29 of 30 tenants, and one run left five nodes with 3, 4, 11, 8 and 4.
+**How it showed.** The nodes were nearly idle. One plan would have moved 29 of 30 tenants, and one run left five nodes with 3, 4, 11, 8 and 4. Nothing was lost.
 
-**Cause.** [A rebalance](../placement.md) times empty tasks, so a node seemed full though no tenant's message waited.
+**Likely cause.** [A rebalance](../placement.md) goes by how long messages wait, and there that says more of other programs than of the tenants.
 
-**Fix.** A tenant with under a message a second is not moved to relieve its node.
-
-**Test.** `idle_tenants_do_not_flee_a_machine_that_is_short_of_cores`, in `commands/rebalance/plan.rs`. The test of a starved node had idle tenants, and now writes to them.
-
-**Cost.** None. Tenants with a little traffic still leave a starved node, since their messages do wait.
+**Tried, and left out.** A tenant with under a message a second is not moved to relieve its node. But `a_rebalance_relieves_a_node_that_seldom_gets_a_core` relieves just such tenants. With writers added it passed that part and failed its last: once they stopped, the node had far less work than when it was full, and was filled again. The fix needs that test staged anew, with a load that is even enough not to fail by chance.

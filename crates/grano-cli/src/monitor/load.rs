@@ -95,10 +95,3 @@ impl Monitor {
         Load { trouble: self.trouble(), wait_s: for_thread + in_queue, full_at: *self.full_at.lock(), ..load }
     }
 }
-
-impl TenantLoad {
-    /// With under a message a second it gains nothing by a move, however short of cores its node is.
-    pub(crate) fn is_idle(&self) -> bool {
-        self.work < IDLE_WORK + MESSAGE_S
-    }
-}

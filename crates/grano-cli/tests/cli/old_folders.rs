@@ -21,6 +21,9 @@ fn no_force_puts_an_old_folder_in_place_of_a_ledger_that_new_keepers_serve() {
         let new = site.run(&format!("-c node{new} id")).text();
         site.run(&format!("keeper replace {} {}", key(&site, old), new.trim())).text();
     }
+    // Node 0 is about to lose its copy of that ledger too.
+    let new = site.run("-c node3 id").text();
+    site.run(&format!("-c node4 keeper replace {} {}", key(&site, 1), new.trim())).text();
 
     let mut advice = String::new();
     for loss in ["true", "rm -r node0/data node0/admin.*"] {

@@ -164,8 +164,7 @@ fn rebalances_that_run_together_or_are_killed_give_no_tenant_two_homes() {
 #[test]
 fn a_rebalance_relieves_a_node_that_seldom_gets_a_core() {
     let site = Site::running(3);
-    let tickets = (0..3).flat_map(|node| import(&site, &format!("-c node{node}"), 6 * node..6 * node + 6));
-    let writers = Writers::start(tickets.collect());
+    (0..3).for_each(|node| drop(import(&site, &format!("-c node{node}"), 6 * node..6 * node + 6)));
     let (starved, is_done) = (site.pid(1), AtomicBool::new(false));
     let report = scope(|scope| {
         // As a CPU quota does.
@@ -181,7 +180,6 @@ fn a_rebalance_relieves_a_node_that_seldom_gets_a_core() {
         is_done.store(true, SeqCst);
         report.json()
     });
-    writers.check();
     let moves = report["moves"].as_array().unwrap();
     assert!(moves.iter().all(|it| it["from"] == site.address(1) && it["why"] == "relieve"), "{report}");
     let relieved = counts::<3>(&site, 18);

@@ -83,7 +83,7 @@ impl<'a> Planner<'a> {
         let Load { wait_s, work, .. } = *self.loads[from];
         let is_better = |&to: &usize| self.is_calm(to) && self.loads[to].wait_s * CONTRAST <= wait_s;
         let better = Vec::from_iter((0..self.loads.len()).filter(is_better));
-        for tenant in self.movable[from].clone().into_iter().filter(|it| !it.is_idle()) {
+        for tenant in self.movable[from].clone() {
             // One that is most of its node's work would only take the waits with it, so its neighbours leave instead.
             let limit = (HEADROOM * self.mean).max(0.8 * self.work[from]);
             let fits = |&&to: &&usize| self.has_room(to, tenant) && self.work[to] + tenant.work <= limit;
@@ -154,11 +154,6 @@ mod tests {
         assert_eq!(moves(&[node(0.5, &[9.0]), node(CALM, &[])]), []);
         assert_eq!(moves(&[node(CALM, &[]), node(CALM, &[])]), []);
         assert_eq!(moves(&[]), []);
-    }
-
-    #[test]
-    fn idle_tenants_do_not_flee_a_machine_that_is_short_of_cores() {
-        assert_eq!(moves(&[CALM, 0.02, CALM].map(|wait_s| node(wait_s, &[1e-4; 10]))), []);
     }
 
     #[test]

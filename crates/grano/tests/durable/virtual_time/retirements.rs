@@ -138,6 +138,8 @@ async fn a_repeated_retirement_waits_for_the_heirs_copy() -> Result<()> {
 #[tokio::test(start_paused = true)]
 async fn a_home_comes_back_though_the_keeper_that_could_vouch_for_it_was_lost_and_retired() -> Result<()> {
     let mut it = Yard::running(1, 6).await;
+    // No other ledger has both the nodes that will be down.
+    it.node(5).replace_keeper(it.key(0), it.contact(3)).await?;
     let (ticket, alice) = (it.furnish(0).await?, it.network.peer().await);
     it.network.cut(it.node(0), it.node(2));
     assert_eq!(alice.open::<Shelf>(&ticket).bump().await?, 1);
