@@ -20,13 +20,11 @@ mod cases {
     pub mod open_tickets_fill_budget;
     pub mod outages_break_quiet_link;
     pub mod refused_forward_holds_others;
-    pub mod retirement_strands_ward;
     pub mod running_methods_fill_budget;
     pub mod share_does_not_follow;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod stuck_send_keeps_ledger_away;
-    pub mod two_instances_at_once;
 }
 
 use cases::*;
@@ -53,12 +51,10 @@ fn main() -> Fallible<()> {
         "open_tickets_fill_budget" => finish(virtual_time()?, open_tickets_fill_budget::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
-        "retirement_strands_ward" => finish(virtual_time()?, retirement_strands_ward::run()),
         "running_methods_fill_budget" => finish(virtual_time()?, running_methods_fill_budget::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "stuck_send_keeps_ledger_away" => finish(virtual_time()?, stuck_send_keeps_ledger_away::run()),
-        "two_instances_at_once" => finish(virtual_time()?, two_instances_at_once::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }
