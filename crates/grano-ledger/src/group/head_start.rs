@@ -36,7 +36,7 @@ impl Group {
         raft: &Raft,
         keepers: &[Member],
     ) -> Result<(), String> {
-        let _keeps_the_log = self.outgoing.read().await;
+        let _keeps_the_log = self.outgoing.copying.read().await;
         let first = self.copy_to_both(keepers).await?;
         let mut last = first;
         while last >= SHORT_ROUND {

@@ -26,6 +26,8 @@ use crate::{
 const MESSAGE_BYTES: usize = 1 << 20;
 /// How much of the synced log stays in memory, since it is about to be applied or sent.
 const RECENT_BYTES: usize = 32 << 10;
+/// How finely it knows the size of its parts.
+const MARK_BYTES: u64 = 1 << 20;
 /// A vote that takes longer than this to save is slow.
 const QUICK_VOTE: Duration = ms(100);
 
@@ -56,13 +58,28 @@ struct State {
     memberships: Vec<Arc<Membership>>,
     /// The entries that begin a leadership.
     beginnings: Vec<LogId>,
-    bytes_appended: u64,
+    appended: Size,
+    /// For an entry in about each [`MARK_BYTES`], from the last that is purged: its index, and all that came before it.
+    marks: VecDeque<(u64, Size)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Size {
+    bytes: u64,
+    /// An upload stays in its journal, and no merge copies it, so it counts for a quarter.
+    weight: u64,
 }
 
 impl State {
     fn push(&mut self, entry: &Entry) {
         self.last = Some(entry.log_id);
-        self.bytes_appended += size_of_entry(entry) as u64;
+        if self.marks.back().is_none_or(|(_, before)| self.appended.bytes >= before.bytes + MARK_BYTES) {
+            self.marks.push_back((entry.log_id.index, self.appended));
+        }
+        let bytes = size_of_entry(entry) as u64;
+        let is_upload = matches!(&entry.payload, EntryPayload::Normal(Command::Write { changes, .. }) if store::is_large(changes));
+        self.appended.bytes += bytes;
+        self.appended.weight += if is_upload { bytes / 4 } else { bytes };
         if let EntryPayload::Membership(membership) = &entry.payload {
             self.memberships.push(Membership::new(self.last, membership.clone()).into());
         } else if let EntryPayload::Normal(Command::Begin { .. }) = entry.payload {
@@ -84,6 +101,7 @@ impl State {
         self.last_synced = self.last_synced.min(self.last);
         self.memberships.retain(|membership| *membership.log_id() <= last);
         self.beginnings.retain(|&entry| Some(entry) <= last);
+        self.marks.retain(|&(index, _)| index < last.next_index());
     }
 
     fn trim_tail(&mut self, keep_bytes: usize) {
@@ -215,7 +233,20 @@ impl Log {
     }
 
     pub(crate) fn bytes_appended(&self) -> u64 {
-        self.state.lock().bytes_appended
+        self.state.lock().appended.bytes
+    }
+
+    /// About what it holds, where an upload counts for a quarter.
+    pub(crate) fn weight(&self) -> u64 {
+        let state = self.state.lock();
+        state.marks.front().map_or(0, |(_, before)| state.appended.weight - before.weight)
+    }
+
+    /// From which entry on it holds at least so many bytes, and not many more.
+    pub(crate) fn start_of_last(&self, bytes: u64) -> u64 {
+        let state = self.state.lock();
+        let start = state.marks.iter().rfind(|(_, before)| before.bytes + bytes <= state.appended.bytes);
+        start.map_or(0, |&(index, _)| index).max(state.purged.next_index())
     }
 
     fn visit_stored(&self, range: Range<u64>, mut visit: impl FnMut(Entry) -> bool) -> io::Result<()> {
@@ -363,6 +394,8 @@ impl RaftLogStorage<Types> for Log {
             state.last = state.last.max(state.purged);
             state.memberships.retain(|membership| membership.log_id().index() > Some(upto.index));
             state.beginnings.retain(|entry| entry.index > upto.index);
+            let purged = state.marks.partition_point(|&(index, _)| index <= upto.index);
+            state.marks.drain(..purged.saturating_sub(usize::from(keeps_some)));
             removals
         };
         puts.push(self.purge_record(upto));

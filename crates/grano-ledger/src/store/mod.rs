@@ -17,6 +17,8 @@ pub(crate) use timed::Timed;
 
 use crate::codec;
 
+pub(crate) use self::file::is_large;
+
 /// A key and its new value. `None` removes it.
 pub(crate) type Put = (Vec<u8>, Option<Vec<u8>>);
 pub(crate) type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
@@ -54,6 +56,10 @@ pub(crate) trait Store: Read {
     /// Says whether keepers hold a copy of the node's own group. Only then may a damaged store be replaced.
     fn set_kept(&self, _is_kept: bool) -> io::Result<()> {
         Ok(())
+    }
+    /// About how much of its files holds nothing but keys in `from..to`, outdated ones too. It reads nothing.
+    fn bytes_between(&self, _from: &[u8], _to: &[u8]) -> u64 {
+        0
     }
     /// Finishes the queued writes and lets go of the disk.
     fn close(&self) {}

@@ -87,6 +87,10 @@ impl Store for Timed {
         self.store.view()
     }
 
+    fn bytes_between(&self, from: &[u8], to: &[u8]) -> u64 {
+        self.store.bytes_between(from, to)
+    }
+
     fn failure(&self) -> Option<String> {
         self.store.failure()
     }

@@ -3,7 +3,10 @@
 use std::{
     collections::HashMap,
     path::PathBuf,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -15,16 +18,31 @@ pub struct Cluster {
     root: tempfile::TempDir,
     running: Arc<Mutex<HashMap<MemberId, Ledger>>>,
     pub keepers: Vec<u8>,
+    /// Node 2 gets two megabytes a second.
+    pub is_last_slow: Arc<AtomicBool>,
 }
 
 struct Wire {
     from: MemberId,
     running: Arc<Mutex<HashMap<MemberId, Ledger>>>,
+    is_last_slow: Arc<AtomicBool>,
+    /// Held while a request is on the slow path.
+    slow_path: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Transport for Wire {
     fn call(&self, to: &Member, request: Vec<u8>) -> BoxFuture<'static, Result<Vec<u8>, String>> {
         assert!(request.len() <= grano_ledger::MAX_MESSAGE);
+        if to.id == member(2).id && self.is_last_slow.load(Relaxed) && request.len() > 4096 {
+            let (from, path) = (self.from, self.slow_path.clone());
+            let ledger = self.running.lock().unwrap().get(&to.id).cloned();
+            return Box::pin(async move {
+                let turn = path.lock().await;
+                tokio::time::sleep(Duration::from_micros(request.len() as u64 / 2)).await;
+                drop(turn);
+                Ok(ledger.ok_or("it is down")?.handle(from, request).await)
+            });
+        }
         let reply = self.running.lock().unwrap().get(&to.id).map(|ledger| ledger.handle(self.from, request));
         Box::pin(async { Ok(reply.ok_or("it is down")?.await) })
     }
@@ -60,7 +78,8 @@ pub async fn until(condition: impl Fn() -> bool) {
 
 impl Cluster {
     pub fn new(keepers: &[u8]) -> Self {
-        Self { root: tempfile::tempdir().unwrap(), running: Arc::default(), keepers: keepers.to_vec() }
+        let (running, is_last_slow) = Default::default();
+        Self { root: tempfile::tempdir().unwrap(), running, keepers: keepers.to_vec(), is_last_slow }
     }
 
     pub async fn of_three() -> (Self, Leadership) {
@@ -77,7 +96,8 @@ impl Cluster {
     }
 
     pub fn open(&self, node: u8, config: Config) -> Result<Ledger> {
-        let wire = Wire { from: config.me.id, running: self.running.clone() };
+        let (running, is_last_slow) = (self.running.clone(), self.is_last_slow.clone());
+        let wire = Wire { from: config.me.id, running, is_last_slow, slow_path: Arc::default() };
         let ledger = Ledger::open(Some(Folder::open(self.path(node))?), config, Arc::new(wire))?;
         self.running.lock().unwrap().insert(member(node).id, ledger.clone());
         Ok(ledger)

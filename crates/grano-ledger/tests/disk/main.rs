@@ -1,5 +1,6 @@
 //! The ledger as its users see it: real folders, real threads and the real clock.
 
+mod bounds;
 mod cluster;
 mod damage;
 mod files;

@@ -16,7 +16,7 @@ use std::{
 };
 
 use lsm_tree::{
-    AbstractTree, AnyTree, InternalValue, Memtable, SeqNo, Slice, Tree, ValueType,
+    AbstractTree, AnyTree, InternalValue, KeyRange, Memtable, SeqNo, Slice, Tree, ValueType,
     table::filter::standard_bloom,
 };
 
@@ -58,6 +58,8 @@ pub(super) struct Edition {
     recent: Vec<Arc<Recent>>,
     tables: Box<ReadTables>,
     pub range: Arc<ReadRange>,
+    /// The keys and the size of each table.
+    pub sizes: Vec<(KeyRange, u64)>,
 }
 
 impl Edition {
@@ -70,6 +72,8 @@ impl Edition {
         }
         recent.truncate(1 + tree.sealed_memtable_count());
         let (version, whole) = (tree.current_version(), tree.get_version_history_lock().latest_version());
+        let sizes =
+            version.iter_tables().map(|it| (it.metadata.key_range.clone(), it.metadata.file_size)).collect();
         let tables = move |key: &[u8], hash| {
             let runs = version.iter_levels().flat_map(|level| level.iter());
             let mut tables = runs.filter_map(|run| run.get_for_key(key));
@@ -78,7 +82,7 @@ impl Edition {
         let range = move |range: Range<&[u8]>, seqno| -> Rows {
             Box::new(Tree::create_internal_range(whole.clone(), &range, seqno, None))
         };
-        Self { recent, tables: Box::new(tables), range: Arc::new(range) }
+        Self { recent, tables: Box::new(tables), range: Arc::new(range), sizes }
     }
 
     pub(super) fn get(&self, key: &[u8]) -> lsm_tree::Result<Option<Slice>> {

@@ -23,7 +23,7 @@ const LARGE_BYTES: usize = 32 << 10;
 const INDEX: u8 = 0xff;
 
 /// A place starts with that mark, so any value that does counts too.
-pub(super) fn is_large(value: &[u8]) -> bool {
+pub(crate) fn is_large(value: &[u8]) -> bool {
     value.len() >= LARGE_BYTES && has_bulk(value) || value.starts_with(&BULK)
 }
 

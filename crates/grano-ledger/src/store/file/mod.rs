@@ -2,6 +2,7 @@
 
 mod count;
 mod edition;
+mod evacuation;
 mod fault;
 mod holes;
 mod journal;
@@ -12,6 +13,8 @@ mod large_tests;
 mod pauses;
 mod recover;
 pub(crate) mod remains;
+#[cfg(test)]
+mod room_tests;
 mod tables;
 mod upkeep;
 mod writer;
@@ -29,6 +32,7 @@ use tokio::sync::SetOnce;
 pub(crate) use self::{
     count::Count,
     fault::{Failure, Fault},
+    large::is_large,
 };
 use self::{
     fault::Health,
@@ -210,6 +214,10 @@ impl Store for FileStore {
             views.push(Arc::downgrade(&snapshot));
             Ok(Box::new(View { snapshot, health: self.health.clone() }) as Box<dyn Read>)
         })
+    }
+
+    fn bytes_between(&self, from: &[u8], to: &[u8]) -> u64 {
+        self.with_tables(|tables| Ok(tables.bytes_between(from, to))).unwrap_or(0)
     }
 
     fn failure(&self) -> Option<String> {

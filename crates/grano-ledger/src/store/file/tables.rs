@@ -15,8 +15,8 @@ use std::{
 };
 
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, CompressionType, Config, SeqNo, Table,
-    compaction::Leveled,
+    AbstractTree, AnyTree, Cache, CompressionType, Config, KeyRange, SeqNo, Table,
+    compaction::{Choice, CompactionStrategy, Leveled},
     config::{
         BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy,
         RestartIntervalPolicy,
@@ -249,14 +249,43 @@ impl Tables {
         self.tree.disk_space()
     }
 
-    /// About how many of those are of records that have since been removed or replaced.
-    pub(super) fn outdated_bytes(&self) -> Result<u64, Fault> {
+    pub(super) fn bytes_between(&self, from: &[u8], to: &[u8]) -> u64 {
+        let is_within = |keys: &KeyRange| **keys.min() >= *from && **keys.max() < *to;
+        self.edition().sizes.iter().filter(|(keys, _)| is_within(keys)).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// How much the next ordinary merge would read.
+    pub(super) fn next_merge_bytes(&self) -> u64 {
+        let version = self.tree.current_version();
+        match Leveled::default().choose(&version, self.tree.tree_config(), &Default::default()) {
+            Choice::Merge(input) => version
+                .iter_tables()
+                .filter(|it| input.table_ids.contains(&it.id()))
+                .map(|it| it.metadata.file_size)
+                .sum(),
+            _ => 0,
+        }
+    }
+
+    pub(super) fn tree(&self) -> &AnyTree {
+        &self.tree
+    }
+
+    /// Drops each table that has no key outside that range.
+    pub(super) fn drop_within(&self, keys: &KeyRange) -> Result<(), Fault> {
+        scopeguard::defer_on_success!(self.let_go_of_replaced());
+        Ok(self.tree.drop_range::<&[u8], _>(&**keys.min()..=&**keys.max())?)
+    }
+
+    /// Each table, and about how many of its bytes are of records that have since been removed or replaced.
+    pub(super) fn outdated_by_table(&self) -> Result<Vec<(Table, u64)>, Fault> {
         let (version, latest) = (self.tree.current_version(), self.tree.active_memtable());
         let (newest_first, step) = (Vec::from_iter(version.iter_tables()), self.bytes() / SAMPLES);
-        let (mut outdated, mut passed) = (0, 0);
-        for (age, table) in newest_first.iter().enumerate() {
+        let (mut all, mut passed) = (Vec::new(), 0);
+        for (age, &table) in newest_first.iter().enumerate() {
             let blocks = last_keys(table, &mut BufReader::new(File::open(&*table.path)?)).unwrap_or_default();
             let ends = blocks.keys().skip(1).copied().chain([*table.regions.tli.offset()]);
+            let mut outdated = 0;
             for ((start, key), end) in blocks.iter().zip(ends) {
                 passed += end.saturating_sub(*start);
                 if passed < step {
@@ -269,8 +298,9 @@ impl Tables {
                 }
                 passed = 0;
             }
+            all.push((table.clone(), outdated));
         }
-        Ok(outdated)
+        Ok(all)
     }
 
     /// Takes back what a failed flush or compaction left on the disk, so that it can be tried again.

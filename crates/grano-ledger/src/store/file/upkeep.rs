@@ -12,6 +12,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{
+    evacuation::Evacuation,
     fault::Fault,
     holes::Holes,
     journal::{self, KEPT, UNFLUSHED},
@@ -38,6 +39,13 @@ const RECLAIM_BYTES: u64 = 8 << 20;
 const RECLAIM_ONE_IN: u64 = 5;
 /// That rests this many times as long as it works.
 const RECLAIM_REST: u32 = 9;
+/// It also looks whenever the tables have grown by this much and by an eighth. If as much is outdated, and half of
+/// them, it waits for nothing.
+const PRESSING_BYTES: u64 = 48 << 20;
+/// Writes wait for a merge once it has let this much be flushed, and as much as the tables had.
+const MOST_FLUSHED_MEANWHILE: u64 = 64 << 20;
+/// What a merge leaves free. A full disk would stop the journal too.
+const MARGIN: u64 = 32 << 20;
 
 #[derive(Default)]
 struct Flusher {
@@ -70,11 +78,11 @@ impl Flusher {
     }
 
     /// Returns whether the merge should go on.
-    fn pause(&mut self, writer: &Writer, is_whole: bool) -> bool {
+    fn pause(&mut self, writer: &Writer, is_whole: bool, most_bytes: u64) -> bool {
         let is_crowded = writer.tables.unmerged() >= MAX_UNMERGED;
         if !writer.is_running() || is_whole && is_crowded {
             self.interruption = Some(Ok(()));
-        } else if writer.needs_flush() && !is_crowded {
+        } else if writer.needs_flush() && !is_crowded && writer.tables.bytes() < most_bytes {
             self.interruption = self.flush(writer).err().map(Err);
         }
         self.interruption.is_none()
@@ -91,6 +99,10 @@ pub(super) struct Upkeep {
     reclaim_at: Instant,
     /// The bytes of outdated records at the last look, and how far the writes and the tables had got by then.
     outdated: (u64, [u64; 2]),
+    /// The least that the tables have taken since the last look.
+    least_bytes: u64,
+    /// It has logged that it lacks room to merge.
+    is_short: bool,
     verify_at: Instant,
     verify_from: u64,
     /// Tables from this id on are new, and their keys are yet to be listed.
@@ -114,6 +126,8 @@ impl Upkeep {
             compact_at: now,
             reclaim_at: now + RECLAIM_EVERY,
             outdated: Default::default(),
+            least_bytes: 0,
+            is_short: false,
             verify_at: now,
             verify_from: 0,
             holes: Holes::new(),
@@ -167,8 +181,11 @@ impl Upkeep {
         }
         let now = Instant::now();
         let merged = now >= self.compact_at && self.compact()?;
-        if now >= self.reclaim_at && !self.unfinished {
-            self.reclaim()?;
+        let bytes = self.writer.tables.bytes();
+        self.least_bytes = self.least_bytes.min(bytes);
+        let has_grown = bytes >= self.least_bytes + PRESSING_BYTES.max(self.least_bytes / 8);
+        if (now >= self.reclaim_at || has_grown) && !self.unfinished {
+            self.reclaim(now >= self.reclaim_at)?;
         }
         // One at a time, so that no flush waits for long.
         while let Some(id) = self.writer.tables.first_id(self.list_from) {
@@ -207,9 +224,14 @@ impl Upkeep {
     /// A compaction both reads and writes, so only a check of the tables shows which of the two failed.
     fn merge(&mut self, is_whole: bool) -> Result<bool, Fault> {
         let (flusher, writer) = (self.flusher.clone(), self.writer.clone());
+        let (bytes, live) = (writer.tables.bytes(), self.live_bytes());
+        let output = if is_whole { live } else { live.min(writer.tables.next_merge_bytes()) };
+        // Each flush has a journal before it.
+        let spare = self.room().saturating_sub(output + MARGIN) / 2;
+        let most_bytes = bytes + live.max(MOST_FLUSHED_MEANWHILE).min(spare);
+        let pause = move || flusher.lock().pause(&writer, is_whole, most_bytes);
         self.unfinished = true;
-        match self.writer.tables.compact(is_whole, Box::new(move || flusher.lock().pause(&writer, is_whole)))
-        {
+        match self.writer.tables.compact(is_whole, Box::new(pause)) {
             Ok(merged) => {
                 self.unfinished = false;
                 Ok(merged)
@@ -221,36 +243,100 @@ impl Upkeep {
     }
 
     /// Ordinary merges come only with new writes, and may never reach what has been removed.
-    fn reclaim(&mut self) -> Result<(), Fault> {
+    fn reclaim(&mut self, is_time: bool) -> Result<(), Fault> {
         const FAILURE: &str = "the ledger cannot give back the disk that removed records take";
-        let (start, writer) = (Instant::now(), self.writer.clone());
-        self.reclaim_at = start + RECLAIM_EVERY;
-        let (earlier, all) = (self.outdated.0, writer.tables.bytes());
-        let progress = [writer.tables.next_seqno(), all];
-        // Damage is for the check of the tables to report.
-        if progress != self.outdated.1 {
-            self.outdated =
-                Fault::catch(|| Ok((writer.tables.outdated_bytes()?, progress))).unwrap_or_default();
-        }
-        let outdated = self.outdated.0;
-        let has_settled = outdated <= earlier + earlier / 20;
-        // A full disk would stop the journal too.
-        let has_room = |disk: rustix::fs::StatVfs| disk.f_bavail * disk.f_frsize / 2 > all - outdated;
-        if has_settled
-            && outdated >= RECLAIM_BYTES.max(all / RECLAIM_ONE_IN)
-            && rustix::fs::statvfs(&writer.health.path).is_ok_and(has_room)
-        {
+        let (start, earlier) = (Instant::now(), self.outdated.0);
+        let (outdated, all) = self.survey();
+        let has_settled = is_time && outdated <= earlier + earlier / 20;
+        let is_short = self.room() < 2 * (all - outdated + MARGIN + PRESSING_BYTES);
+        let is_pressing = outdated >= PRESSING_BYTES.max(if is_short { 0 } else { all / 2 });
+        let mut rest = Duration::ZERO;
+        if (has_settled || is_pressing) && outdated >= RECLAIM_BYTES.max(all / RECLAIM_ONE_IN) {
             self.flush()?;
-            if !self.merge(true).or_else(|fault| self.bear(fault, FAILURE).map(|()| false))? {
-                self.reclaim_at += RETRY_COMPACTION;
-            }
+            let has_freed = self.free().or_else(|fault| self.bear(fault, FAILURE).map(|()| false))?;
+            rest = if has_freed { rest } else { RETRY_COMPACTION };
             self.list_keys(None)?;
+            self.compact_at = Instant::now();
+            self.survey();
         }
-        self.reclaim_at += start.elapsed() * RECLAIM_REST;
+        if is_time {
+            self.reclaim_at = start + RECLAIM_EVERY + rest + start.elapsed() * RECLAIM_REST;
+        }
         Ok(())
     }
 
+    /// Returns the bytes of the outdated records, and of all.
+    fn survey(&mut self) -> (u64, u64) {
+        let tables = &self.writer.tables;
+        let (all, progress) = (tables.bytes(), [tables.next_seqno(), tables.bytes()]);
+        // Damage is for the check of the tables to report.
+        if progress != self.outdated.1 {
+            let outdated = || Ok(tables.outdated_by_table()?.iter().map(|(_, bytes)| bytes).sum::<u64>());
+            self.outdated = (Fault::catch(outdated).unwrap_or(0).min(all), progress);
+        }
+        self.least_bytes = all;
+        (self.outdated.0, all)
+    }
+
+    /// At most, as far as it knows. What has been flushed since the last look counts in full.
+    fn live_bytes(&self) -> u64 {
+        let (outdated, [_, then]) = self.outdated;
+        let all = self.writer.tables.bytes();
+        all.min(then - outdated + all.saturating_sub(self.least_bytes))
+    }
+
+    fn room(&self) -> u64 {
+        rustix::fs::statvfs(&self.writer.health.path).map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize)
+    }
+
+    /// Merges all the tables, or else drops those that are mostly outdated. Returns whether it has done either.
+    fn free(&mut self) -> Result<bool, Fault> {
+        if self.live_bytes() + MARGIN <= self.room() && self.merge(true)? {
+            self.is_short = false;
+            return Ok(true);
+        }
+        let mut has_freed = false;
+        while !self.unfinished && self.writer.tables.unmerged() < MAX_UNMERGED / 2 && self.evacuate()? {
+            has_freed = true;
+        }
+        if !has_freed && !self.unfinished {
+            self.report_lack(self.live_bytes());
+        }
+        Ok(has_freed)
+    }
+
+    fn evacuate(&mut self) -> Result<bool, Fault> {
+        let (writer, flusher) = (self.writer.clone(), self.flusher.clone());
+        for plan in Fault::catch(|| Evacuation::all(&writer.tables))? {
+            let is_worth_it =
+                plan.outdated_bytes >= RECLAIM_BYTES.max(plan.live_bytes / (RECLAIM_ONE_IN - 1));
+            // Each record goes to a journal, and then to a table.
+            if is_worth_it && plan.live_bytes + plan.live_bytes.min(MARGIN) + MARGIN / 4 <= self.room() {
+                self.unfinished = true;
+                let is_gone = Fault::catch(|| plan.run(&writer, || flusher.lock().flush(&writer)))?;
+                self.unfinished = false;
+                if is_gone {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn report_lack(&mut self, needed: u64) {
+        if !std::mem::replace(&mut self.is_short, true) {
+            let (needed, free) = (needed + MARGIN, self.room());
+            tracing::warn!(needed, free, "the ledger's disk has too few free bytes to merge its tables");
+        }
+    }
+
+    /// One that would fill the disk waits until it cannot be put off.
     fn compact(&mut self) -> Result<bool, Fault> {
+        let output = self.writer.tables.next_merge_bytes().min(self.live_bytes());
+        if output > 0 && output + MARGIN / 4 > self.room() {
+            self.report_lack(output);
+            return Ok(false);
+        }
         self.merge(false).or_else(|fault| {
             self.bear(fault, "the ledger cannot compact its tables, and will stop if that goes on")?;
             self.compact_at = Instant::now() + RETRY_COMPACTION;

@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::{
     fault::{Fault, Health},
-    journal::{Journal, Record},
+    journal::{self, Journal, Record, UNFLUSHED},
     large,
     recover::Recovered,
     tables::Tables,
@@ -98,14 +98,17 @@ impl Writer {
         Err(job)
     }
 
-    /// Seals the writes so far, and sends later ones to a new journal, whose id it returns.
+    /// Seals the writes so far, and returns the id of the journal that later ones go to.
+    ///
+    /// That is a new one, unless an earlier run has begun one and then failed to flush. Each start would leave another.
     pub(super) fn seal(&self) -> Result<u64, Fault> {
-        let id = self.head.lock().journal.id + 1;
-        let next = Journal::open(&self.health.path, id, 0)?;
-        self.tables.journals.add(id, next.file());
+        let is_new = journal::list(&self.health.path, UNFLUSHED)?.len() <= 1;
+        let id = self.head.lock().journal.id + u64::from(is_new);
+        let next = is_new.then(|| Journal::open(&self.health.path, id, 0)).transpose()?;
+        next.iter().for_each(|next| self.tables.journals.add(id, next.file()));
         self.attempt(self.head.lock(), |head| {
             self.sync(head)?;
-            head.journal = next;
+            next.into_iter().for_each(|next| head.journal = next);
             self.tables.seal();
             Ok(())
         });
@@ -117,6 +120,15 @@ impl Writer {
         self.attempt(self.head.lock(), |head| {
             if self.is_running() && !puts.is_empty() { self.write(head, puts) } else { Ok(()) }
         });
+    }
+
+    /// Writes what these keys hold now, or that they hold nothing. No other write comes in between.
+    pub(super) fn write_again(&self, keys: Vec<Vec<u8>>) -> Result<(), Fault> {
+        let head = self.head.lock();
+        let puts = keys.into_iter().map(|key| self.tables.get(&key).map(|value| (key, value)));
+        let puts = puts.collect::<Result<_, _>>()?;
+        self.attempt(head, |head| if self.is_running() { self.write(head, puts) } else { Ok(()) });
+        self.health.check().map_err(Fault::Io)
     }
 
     pub(super) fn sync_now(&self) -> Result<(), Fault> {
