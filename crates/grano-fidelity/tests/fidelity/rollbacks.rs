@@ -142,15 +142,12 @@ runs!(old_door, Door { state: OldState, log: Open });
 runs!(new_door, Door { state: State, log: Log });
 
 #[tokio::test]
-async fn a_newer_variant_or_a_deeper_table_is_refused_while_it_is_in_use() -> Result<()> {
+async fn a_newer_variant_is_refused_while_it_is_in_use_and_a_deeper_table_is_kept() -> Result<()> {
     let mut disk = Disk::new();
     disk.create(new_door::Door { state: State::Locked, log: Log::default() }).await?;
     assert_says(disk.with(|_: &mut old_door::Door| ()).await.unwrap_err(), "unknown variant `Locked`");
     disk.with(|it: &mut new_door::Door| (it.state = State::Open, it.log.lines.insert(1, 1))).await?;
-    assert_says(
-        disk.with(|_: &mut old_door::Door| ()).await.unwrap_err(),
-        "a table that this program does not know",
-    );
+    disk.with(|_: &mut old_door::Door| ()).await?;
     assert_eq!(disk.with(|it: &mut new_door::Door| it.log.lines.remove(&1)).await?, Some(1));
     disk.with(|_: &mut old_door::Door| ()).await
 }
@@ -275,14 +272,43 @@ async fn a_newer_table_that_older_code_has_moved_out_of_a_row_loads() -> Result<
 }
 
 #[tokio::test]
-async fn an_object_that_has_a_rest_is_refused_while_a_clone_would_lack_a_newer_table() -> Result<()> {
-    for blue in [None, Some(8)] {
+async fn a_newer_table_moves_and_is_cloned_and_dropped_with_its_rest() -> Result<()> {
+    for (blue, notes) in [(None, "{}"), (Some(8), "{8: 8}")] {
         let mut disk = draft(Some(7), blue).await?;
         let saved = disk.show::<coloured::Draft>().await?;
         assert_says(&saved, r#"colour: Some("red"), notes: {7: 7}"#);
-        assert_says(disk.with(undo).await.unwrap_err(), "a table that this program does not know");
+        disk.with(|_: &mut plain::Draft| ()).await?;
         assert_eq!(disk.show::<coloured::Draft>().await?, saved);
+
+        let check_point = |it: &mut plain::Draft| {
+            it.earlier.insert(2, plain::Draft { earlier: Table::new(), rest: it.rest.clone() });
+        };
+        disk.with(check_point).await?;
+        let both = |it: &mut coloured::Draft| format!("{:?} {:?}", it.notes, it.earlier[&2].notes);
+        assert_eq!(disk.with(both).await?, "{7: 7} {7: 7}");
+        disk.with(undo).await?;
+        assert_says(
+            disk.show::<coloured::Draft>().await?,
+            &format!(r#"colour: Some("blue"), notes: {notes}"#),
+        );
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_newer_table_outlasts_the_object_whose_rest_had_it() -> Result<()> {
+    let mut disk = Disk::new();
+    let notes = (0..200).map(|note| (note, note)).collect();
+    let draft = coloured::Draft { earlier: Table::new(), colour: None, notes };
+    disk.start::<coloured::Draft>().await?.create("in", draft).await?;
+
+    let carol = disk.start::<plain::Draft>().await?;
+    let rest = run(&carol, "in", |it: &mut plain::Draft| std::mem::take(&mut it.rest)).await?;
+    carol.delete::<plain::Draft>("in").await?;
+    carol.create("it", plain::Draft { earlier: Table::new(), rest }).await?;
+
+    disk.with(|it: &mut coloured::Draft| it.notes.remove(&7)).await?;
+    assert_eq!(disk.with(|it: &mut coloured::Draft| (it.notes.len(), it.notes[&199])).await?, (199, 199));
     Ok(())
 }
 

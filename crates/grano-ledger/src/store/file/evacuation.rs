@@ -41,7 +41,9 @@ impl Evacuation {
         writer: &Writer,
         mut flush: impl FnMut() -> Result<(), Fault>,
     ) -> Result<bool, Fault> {
-        let (mut keys, mut bytes) = (Vec::new(), 0);
+        // With this key, no table that is flushed meanwhile lies within the range.
+        let beyond = || vec![crate::keys::after(self.range.max())];
+        let (mut keys, mut bytes) = (beyond(), 0);
         for table in &self.tables {
             let all = Vec::from_iter(writer.tables.tree().current_version().iter_tables().cloned());
             for row in table.scan()? {
@@ -55,7 +57,7 @@ impl Evacuation {
                 bytes += row.key.user_key.len() + row.value.len();
                 keys.push(row.key.user_key.to_vec());
                 if bytes >= STEP_BYTES {
-                    writer.write_again(std::mem::take(&mut keys))?;
+                    writer.write_again(std::mem::replace(&mut keys, beyond()))?;
                     bytes = 0;
                     if writer.needs_flush() {
                         flush()?;

@@ -11,11 +11,13 @@ use grano_ledger::Batch;
 use grano_vat::{Cap, Error, ErrorKind, Result};
 use tokio::time::{Instant, timeout_at};
 
+use super::drafts::Past;
 use super::failures::{self, Closure, Tries, is_final};
 use super::gaps::{self, Finding, Report};
 use super::office::{News, Round, Worker, page};
 use super::opening::{LETTER, sealed};
 use super::receipts::{Envelope, Fate, LetterId, Verdict, verdict_in};
+use super::restored::Echo;
 use super::rows::{self, Letter, Run};
 use super::spared;
 use crate::durable::grants::{Parents, SavedAccess, ended_as_revoked};
@@ -37,6 +39,8 @@ pub(super) struct Courier<'a> {
     run: Run,
     /// It has sent no letter from this position on.
     unsent: u64,
+    /// It or an earlier term may have sent those before this position, before this round.
+    sent_before: u64,
     tries: Tries,
     closure: Closure,
 }
@@ -66,6 +70,7 @@ impl<'a> Courier<'a> {
             done: 0..0,
             run: Run::default(),
             unsent: 0,
+            sent_before: 0,
             tries: Tries::default(),
             closure: Closure::default(),
         }
@@ -126,6 +131,7 @@ impl<'a> Courier<'a> {
             }
             reference => reference?,
         };
+        self.sent_before = self.unsent.max(self.worker.bell.first_of_this_term());
         self.unsent = self.unsent.max(letters[0].0 + letters.len() as u64);
         let withdrawn = Error::not_delivered("it was withdrawn before a restart");
         let (outcomes, error) = self.send(&reference, letters, true, &withdrawn).await?;
@@ -221,13 +227,23 @@ impl<'a> Courier<'a> {
         has_calls: bool,
         if_withdrawn: &Error,
     ) -> Result<(Vec<Outcome>, Option<Error>)> {
-        let (peer, secret) = (self.worker.tenant.peer()?, self.handle.ticket()?.secret().0);
-        let send = |(_, letter): &(u64, Letter)| {
-            let (first, call) = (letters[0].1.number, has_calls.then(|| letter.content.call.clone()));
-            let Letter { stream, run, number, stamp, follows, .. } = *letter;
-            let envelope = Envelope { secret, stream, run, first, number, stamp, follows, call };
+        let (peer, ticket) = (self.worker.tenant.peer()?, self.handle.ticket()?);
+        let send = |(position, letter): &(u64, Letter)| {
+            let Letter { stream, run, number, stamp, follows, source, .. } = *letter;
+            let envelope = Envelope {
+                secret: ticket.secret().0,
+                stream,
+                run,
+                first: letters[0].1.number,
+                number,
+                stamp,
+                follows,
+                call: has_calls.then(|| letter.content.call.clone()),
+                lineage: source.lineage().map(|it| it.shown_to(ticket.host())),
+                may_be_repeat: *position < self.sent_before,
+            };
             let call = || receiver.call(sealed(LETTER, &envelope));
-            if letter.is_for_share { peer.raw().enter_for_share(call) } else { peer.raw().enter(call) }
+            if source.is_for_share() { peer.raw().enter_for_share(call) } else { peer.raw().enter(call) }
         };
         let (mut outcomes, mut checked, mut has_gone_back) = (Vec::new(), None, false);
         let gap = self.worker.keys.gap(&self.to, &letters[0].1.stream);
@@ -249,6 +265,7 @@ impl<'a> Courier<'a> {
                 Fate::Ran => (Ok(()), Effect::Possible),
                 Fate::Failed(why) => (Err(Error::failed(why)), Effect::Possible),
                 Fate::Forgotten => (Err(forgotten()), Effect::Possible),
+                Fate::Repeated => (Err(repeated()), Effect::None),
                 Fate::Invalid(why) => (Err(Error::new(ErrorKind::Invalid, why)), Effect::None),
                 Fate::Withdrawn if !has_ended => (Err(if_withdrawn.clone()), Effect::None),
                 Fate::Withdrawn | Fate::Unreceived => (Err(if_withdrawn.clone()), Effect::NoneFromHereOn),
@@ -282,7 +299,16 @@ impl<'a> Courier<'a> {
         let (mut batch, mut fallbacks) = (Batch::new(), Vec::new());
         for ((_, letter), outcome) in letters.into_iter().zip(outcomes) {
             if let Err(why) = outcome {
-                fallbacks.extend(failures::note(tenant, sender, letter.content, &why, &mut batch));
+                let echo = Echo::since(term, tenant.space, letter.stamp.time())?;
+                let past = Past { echo, lineage: letter.source.lineage() };
+                fallbacks.extend(failures::note(
+                    (tenant, term),
+                    sender,
+                    letter.content,
+                    past,
+                    &why,
+                    &mut batch,
+                ));
             }
         }
         if batch.is_empty() && done.end - done.start < PAGE as u64 {
@@ -306,4 +332,10 @@ impl<'a> Courier<'a> {
 
 fn forgotten() -> Error {
     Error::new(ErrorKind::OutcomeUnknown, "its receiver no longer knows whether it ran")
+}
+
+fn repeated() -> Error {
+    let why =
+        "its keyed call has run before a restore too, and its receiver has had a post from that run instead";
+    Error::new(ErrorKind::OutcomeUnknown, why)
 }

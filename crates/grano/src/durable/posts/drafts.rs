@@ -7,8 +7,10 @@ use bytes::Bytes;
 use grano_vat::{Error, ErrorKind, Payload, Result, turn};
 
 use super::books::Books;
+use super::lineage::Lineage;
 use super::office::News;
 use super::receipts::Receipt;
+use super::restored::Echo;
 use super::rows::{Alarm, AlarmId, Content, Setter, Setting};
 use super::{Millis, failures, fitness, invalid, keyed, millis};
 use crate::durable::grants::SavedAccess;
@@ -44,8 +46,16 @@ pub(in crate::durable) struct Desk {
     pub(super) failure: Option<Error>,
     /// Why the latest post that the method sent was refused.
     pub(super) refusal: Option<Error>,
+    pub(super) past: Past,
     /// Present if its call has a new key.
     pub(super) keyed: Option<Box<keyed::Entry>>,
+}
+
+/// How a post's turn may have run before, or may run again after a restore.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Past {
+    pub echo: Option<Echo>,
+    pub lineage: Option<Lineage>,
 }
 
 /// What the turn of a post records about that.
@@ -72,8 +82,8 @@ scoped_tls::scoped_thread_local!(static DESK: RefCell<Desk>);
 
 impl Desk {
     pub fn new(outbox: Arc<Outbox>, books: Books) -> RefCell<Self> {
-        let (drafts, bytes, cause, is_for_post, failure, refusal, keyed) = Default::default();
-        RefCell::new(Self { outbox, books, drafts, bytes, cause, is_for_post, failure, refusal, keyed })
+        let (drafts, bytes, cause, is_for_post, failure, refusal, past, keyed) = Default::default();
+        RefCell::new(Self { outbox, books, drafts, bytes, cause, is_for_post, failure, refusal, past, keyed })
     }
 
     /// Runs the program's code, which may post.
@@ -84,6 +94,10 @@ impl Desk {
     /// `None` outside such a turn.
     pub(super) fn with<R>(work: impl FnOnce(&mut Self) -> R) -> Option<R> {
         DESK.is_set().then(|| DESK.with(|desk| work(&mut desk.borrow_mut())))
+    }
+
+    pub(super) fn begin_post(&mut self, past: Past) {
+        (self.is_for_post, self.past) = (true, past);
     }
 
     fn take(&mut self, Post { to, call, when, is_outright, fallback }: Post) -> Result<()> {
@@ -112,16 +126,24 @@ impl Desk {
                 },
             ),
             (to, when) => {
-                let time = match when {
+                let time = match &when {
                     None => 0,
-                    Some(When::At(time)) => millis(time).saturating_add(1),
+                    Some(When::At(time)) => millis(*time).saturating_add(1),
                     Some(When::After(wait)) => {
-                        term.core.date().checked_add(wait).map_or(Millis::MAX, millis).saturating_add(1)
+                        term.core.date().checked_add(*wait).map_or(Millis::MAX, millis).saturating_add(1)
                     }
                 };
                 let access = if is_outright { self.access().unwrap_or_default() } else { self.access()? };
                 let is_for_unknown_share = !is_outright && turn::is_for_unknown_share();
-                let setting = Setting { setter: Setter::of(&access), is_for_unknown_share };
+                let ran = self.past.echo.map_or(millis(term.core.date()), |echo| echo.0);
+                let earliest = match when {
+                    Some(When::After(wait)) => {
+                        ran.saturating_add(wait.as_millis().try_into().unwrap_or(Millis::MAX))
+                    }
+                    _ => ran.max(time),
+                };
+                let setting =
+                    Setting { setter: Setter::of(&access), is_for_unknown_share, earliest, lineage: None };
                 let under = if is_outright { SavedAccess::default() } else { access };
                 bytes += records::to_bytes(&under).len();
                 let alarms = self.books.alarms(&self.outbox)?;

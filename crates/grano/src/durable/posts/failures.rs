@@ -8,6 +8,8 @@ use grano_vat::{Error, ErrorKind, Payload, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::drafts::Past;
+use super::restored::Echo;
 use super::rows::{self, Alarm, AlarmId, Content, Setter, Setting, Under};
 use super::{DAY, Millis, millis};
 use crate::durable::grants::{SavedAccess, has_ended};
@@ -107,9 +109,10 @@ impl Closure {
 
 /// If it sets a fallback, it returns from where to look for that.
 pub(super) fn note(
-    tenant: &Tenant,
+    (tenant, term): (&Tenant, &LeaderTerm),
     sender: &ObjectName,
     post: Content,
+    past: Past,
     why: &Error,
     batch: &mut Batch,
 ) -> Option<AlarmId> {
@@ -118,9 +121,16 @@ pub(super) fn note(
         return None;
     };
     let (under, content) = (Under::Known(SavedAccess::default()), Content { call, fallback: None });
-    let id = AlarmId::of_fallback(millis(tenant.services().core.date()), rand::random());
-    let setting = Some(Setting { setter: Setter::of(&SavedAccess::default()), is_for_unknown_share: true });
-    Alarm { to: None, under, content, generation: 0, setting }.put(tenant.space, sender, id, batch);
+    let (now, Past { echo, lineage }) = (millis(term.core.date()), past);
+    let id = AlarmId::of_fallback(now, rand::random());
+    let setting = Some(Setting {
+        setter: Setter::of(&SavedAccess::default()),
+        is_for_unknown_share: true,
+        earliest: echo.map_or(now, |echo| echo.0),
+        lineage: lineage.and_then(|it| it.next(1)),
+    });
+    let generation = Echo::generation(echo, term);
+    Alarm { to: None, under, content, generation, setting }.put(tenant.space, sender, id, batch);
     Some(id)
 }
 
@@ -176,7 +186,9 @@ impl Peer {
     /// - A post that is undelivered is listed, as after its method has panicked three times, or made a change that cannot be saved.
     ///   One whose method returned an error is listed as `Failed`. Neither holds up later posts.
     /// - If its sender is restored from a backup, no post to another object runs twice. A timed one that fell due
-    ///   since the backup is listed as `OutcomeUnknown`, and neither sent nor refunded.
+    ///   since the backup is listed as `OutcomeUnknown`, and neither sent nor refunded. So is what an alarm or a post
+    ///   sends that may have run since then. What a keyed call sends is known again by its receiver, and is listed unless
+    ///   it is the very same single post.
     /// - If its receiver is restored, the effects of posts since that backup are lost, and their number is listed.
     ///   The entry shrinks if a later backup brings some back. For a saved reference that was dropped over 30 days
     ///   ago, it is a least number. A sender asks about that every 30 s.

@@ -15,10 +15,11 @@
 //! that of the run before it, or `first` if that is lower.
 //!
 //! 1. The sender calls `$post` on the reopened reference. Its one argument is an *envelope* in postcard: the saved
-//!    reference's secret, the stream, the run, `first`, the number, and the call's bytes.
+//!    reference's secret, the stream, the run, `first`, the number, the call's bytes, its [lineage],
+//!    and whether it may have been sent before.
 //!    `first` is the lowest number that it has no verdict on, and at most 255 below this one.
 //! 2. The receiver runs only its next number, and saves the one after with that turn. It replies a *verdict*: ran,
-//!    failed, invalid or withdrawn. A repeat gets the same verdict, and a later number gets none.
+//!    failed, invalid, withdrawn or repeated. A repeat gets the same verdict, and a later number gets none.
 //!    It keeps each verdict other than "ran" until `first` has passed it, and then answers "forgotten" up to that
 //!    number. If `first` is beyond its next number it has been restored, so it skips there, and the verdict says by
 //!    how many.
@@ -45,6 +46,7 @@ pub(super) mod horizon;
 mod keyed;
 #[doc(hidden)]
 mod keyed_answers;
+mod lineage;
 mod losses;
 mod office;
 mod opening;

@@ -236,9 +236,8 @@ fn search(tenant: &Arc<Tenant>, term: &LeaderTerm) -> Result<()> {
     }
     if let Some(first) = term.scan_after(rows::timetable(tenant.space), None, 1).next() {
         term.posts.tell(tenant, News::Alarm(rows::leading_number(&first?.0)?));
-        restored::note(term, tenant.space)?;
     }
-    Ok(())
+    restored::note(term, tenant.space)
 }
 
 /// Tells of the alarms from `from` on, up to the first that is not due. It blocks.

@@ -8,8 +8,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::alarms::Ring;
-use super::drafts::{Cause, Desk, Draft};
+use super::drafts::{Cause, Desk, Draft, Past};
 use super::receipts::{Arrival, Envelope, Fate, answer};
+use super::restored::Echo;
 use super::rows::{Alarm, Keys};
 use super::{fitness, invalid, restored};
 use crate::Object;
@@ -102,9 +103,21 @@ fn take_letter(
         Arrival::Repeat(known) => return answer(Some(known)),
         Arrival::Early => return answer(None),
     };
-    desk.borrow_mut().is_for_post = true;
-    let verdict =
-        receipt.give(envelope.call.as_ref().map_or(Ok(Fate::Withdrawn), |call| Fate::of(run(call)))?);
+    let (call, lineage) = (envelope.call.as_ref(), envelope.lineage);
+    let earlier = lineage.map_or(Ok(None), |it| desk.borrow_mut().taken(&it))?;
+    let fate = match (lineage.zip(earlier).and_then(|(lineage, taken)| lineage.repeat(call, &taken)), call) {
+        (Some(fate), _) => fate,
+        (None, None) => Fate::Withdrawn,
+        (None, Some(call)) => {
+            let echo = || Echo::of_letter(&outbox.term, outbox.tenant.space, envelope.stamp.time());
+            let echo = if envelope.may_be_repeat { echo()? } else { None };
+            desk.borrow_mut().begin_post(Past { echo, lineage });
+            let fate = Fate::of(run(call))?;
+            receipt.taken = lineage.and_then(|it| Some((it.id, it.taken(call, &fate)?)));
+            fate
+        }
+    };
+    let verdict = receipt.give(fate);
     desk.borrow_mut().cause = Some(Box::new(Cause::Letter(*receipt)));
     answer(Some((verdict, envelope.id())))
 }
@@ -128,6 +141,8 @@ fn take_alarm(
         return Err(Error::overloaded("an earlier alarm has yet to ring"));
     }
     let refusal = restored::doubt(term, space, id, &alarm)?.or(refusal.map(Error::from));
+    let lineage = alarm.setting.and_then(|it| it.lineage);
+    desk.borrow_mut().begin_post(Past { echo: Echo::of_alarm(term, space, id, &alarm)?, lineage });
     let failure = match (refusal, alarm.to) {
         (Some(why), _) => Some(why),
         (None, Some(to)) => {
@@ -142,7 +157,6 @@ fn take_alarm(
             None
         }
         (None, None) => {
-            desk.borrow_mut().is_for_post = true;
             let outcome = run(&alarm.content.call);
             Fate::of(outcome.clone())?;
             outcome.err()

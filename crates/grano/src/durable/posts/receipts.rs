@@ -19,6 +19,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use super::books::Pages;
 use super::failures::brief;
+use super::keyed::Hash;
+use super::lineage::{Lineage, Taken};
 use super::losses::{Holdings, Skipped};
 use super::opening::{LETTER, sealed, unsealed};
 use super::rows::{self, Run, Stamp, StreamId};
@@ -61,6 +63,8 @@ pub(super) struct Envelope {
     pub follows: Stamp,
     /// `None` withdraws the letter, unless it has run.
     pub call: Option<Bytes>,
+    pub lineage: Option<Lineage>,
+    pub may_be_repeat: bool,
 }
 
 /// What has become of a letter. Nothing changes that.
@@ -84,6 +88,8 @@ pub(super) enum Fate {
     Forgotten,
     /// It is withdrawn with no receipt, since the object is deleted or was never saved.
     Unreceived,
+    /// It does not run, since the object has had another post from an earlier run of the same keyed call.
+    Repeated,
 }
 
 impl Fate {
@@ -214,6 +220,8 @@ pub(super) struct Receipt {
     progress: Progress,
     missing: u64,
     streams: Option<(Vec<u8>, Streams)>,
+    /// By the id of the letter's lineage.
+    pub taken: Option<(Hash, Taken)>,
 }
 
 pub(super) enum Arrival {
@@ -263,7 +271,7 @@ impl Envelope {
             )));
         }
         let streams = is_new.then_some((all, Streams { count: before.count + 1, ..before }));
-        let receipt = Receipt { key, receipts, run: self.run, progress, missing, streams };
+        let receipt = Receipt { key, receipts, run: self.run, progress, missing, streams, taken: None };
         Ok(Arrival::Next(Box::new(receipt)))
     }
 }
@@ -284,7 +292,8 @@ impl Receipt {
             .is_some_and(|it| matches!(it.fate, Fate::Failed(_)))
     }
 
-    pub fn write(mut self, pages: &mut Pages, batch: &mut Batch) {
+    pub fn write(mut self, pages: &mut Pages, outbox: &Outbox, batch: &mut Batch) {
+        self.taken.into_iter().for_each(|(id, taken)| pages.keyed.write_taken(id, taken, outbox, batch));
         self.receipts.runs.insert(self.run, self.progress);
         batch.put(&self.key, &records::to_bytes(&self.receipts));
         self.streams.inspect(|(key, streams)| batch.put(key, &records::to_bytes(streams)));

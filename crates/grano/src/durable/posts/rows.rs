@@ -28,6 +28,7 @@ use grano_ledger::Batch;
 use grano_vat::Result;
 use serde::{Deserialize, Serialize};
 
+use super::lineage::Lineage;
 use super::{Millis, millis};
 use crate::durable::grants::record::absent_in_old_records;
 use crate::durable::grants::{OldAccess, SavedAccess, SavedLimits};
@@ -96,12 +97,38 @@ pub(super) struct Letter {
     pub stamp: Stamp,
     /// That of the letter before it.
     pub follows: Stamp,
-    /// Its method cannot mint for a caller, whose share it does not know.
-    pub is_for_share: bool,
+    pub source: Source,
     pub content: Content,
     /// The access of the alarm that it was. It follows the rest of the record, unless it is empty.
     #[serde(skip)]
     pub under: SavedAccess,
+}
+
+/// What a letter keeps of the turn that wrote it. Up to format 7 this was a `bool`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Source {
+    Own,
+    /// Its method cannot mint for a caller, whose share it does not know.
+    Share,
+    Keyed {
+        is_for_share: bool,
+        lineage: Lineage,
+    },
+}
+
+impl Source {
+    pub fn new(is_for_share: bool, lineage: Option<Lineage>) -> Self {
+        let plain = if is_for_share { Self::Share } else { Self::Own };
+        lineage.map_or(plain, |lineage| Self::Keyed { is_for_share, lineage })
+    }
+
+    pub fn is_for_share(self) -> bool {
+        matches!(self, Self::Share | Self::Keyed { is_for_share: true, .. })
+    }
+
+    pub fn lineage(self) -> Option<Lineage> {
+        if let Self::Keyed { lineage, .. } = self { Some(lineage) } else { None }
+    }
 }
 
 impl Letter {
@@ -162,7 +189,7 @@ pub(super) struct Alarm {
     pub to: Option<SavedId>,
     pub under: Under,
     pub content: Content,
-    /// Its tenant's, when it was set. It matters only with `to`, and is 0 in records up to format 6.
+    /// Its tenant's, when it may first have been set. It is 0 in records up to format 6.
     #[serde(deserialize_with = "absent_in_old_records")]
     pub generation: u64,
     /// `None` up to format 7.
@@ -176,6 +203,9 @@ pub(super) struct Setting {
     pub setter: Setter,
     /// That turn could not mint for its caller, so neither can the alarm's.
     pub is_for_unknown_share: bool,
+    /// It cannot have rung before this, also in a history that a [restore](super::restored) has lost.
+    pub earliest: Millis,
+    pub lineage: Option<Lineage>,
 }
 
 /// Stands for the grants that a call came through. Alarms keep their order with those that have the same.

@@ -5,6 +5,7 @@ mod faults;
 mod guests;
 mod kills;
 mod letters;
+mod money;
 mod repeats;
 
 use std::rc::Rc;
