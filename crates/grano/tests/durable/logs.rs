@@ -483,6 +483,38 @@ async fn a_log_that_is_taken_ends_its_readers_though_its_object_is_not_saved() -
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_does_one_that_is_moved_out_of_its_field_but_not_one_that_shifts_in_a_list() -> Result<()> {
+    #[derive(Default)]
+    struct Rooms {
+        hall: Log<u8>,
+        others: Vec<Log<u8>>,
+    }
+    #[grano::object]
+    impl Rooms {
+        pub fn follow(&self) -> [Stream<(Position, u8)>; 2] {
+            [self.hall.follow(0), self.others[0].follow(0)]
+        }
+        pub fn rotate(&mut self) {
+            self.others.insert(0, std::mem::take(&mut self.hall));
+            self.others.iter_mut().chain([&mut self.hall]).for_each(|log| _ = log.push(1));
+        }
+    }
+
+    let network = grano::testing::Network::new();
+    let mut others = Vec::with_capacity(2);
+    others.push(Log::new());
+    let rooms = network.peer().await.host(Rooms { hall: Log::new(), others });
+    let [mut hall, mut other] = rooms.follow().await?;
+    rooms.rotate().await?;
+    assert_eq!(hall.next().await?.unwrap().1, 1);
+    let end = tokio::time::timeout(Duration::from_secs(600), hall.next()).await.expect("it waits for ever");
+    assert!(end.unwrap_err().message().contains("follow it again"));
+    rooms.rotate().await?;
+    assert_eq!([other.next().await?.unwrap().1, other.next().await?.unwrap().1], [1, 1]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn readers_take_only_so_much_while_their_object_waits_for_a_save() -> Result<()> {
     use std::sync::atomic::AtomicUsize;
     use std::sync::atomic::Ordering::SeqCst;

@@ -1,5 +1,6 @@
 //! A numbered list inside a saved object, which readers follow.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::fmt;
 use std::panic::{RefUnwindSafe, UnwindSafe};
@@ -116,8 +117,8 @@ impl<T> Log<T> {
     /// Sets this log aside, as for an archive, and leaves an empty one. Its readers get the rest of its items and then
     /// an error, so that they follow the new one.
     ///
-    /// Use this in place of [`std::mem::take`]. A reader follows the log and not the field, and nothing can see a
-    /// log move inside an object that is not saved.
+    /// Use this in place of [`std::mem::take`]. In an object that is not saved, such a move shows only with the new
+    /// log's first push, and not at all in a collection or a box.
     pub fn take(&mut self) -> Self {
         self.end_readers();
         std::mem::take(self)
@@ -134,6 +135,27 @@ impl<T> Log<T> {
         }
         if ![place, 0].contains(&last) {
             self.end_readers();
+        }
+    }
+
+    /// No save looks through an object that is not saved. There a log's place is its address, if that cannot shift.
+    fn address(&self) -> u64 {
+        std::ptr::from_ref(self).addr() as u64
+    }
+
+    /// Tells the readers of another log that was at this one's address.
+    fn note_address(&self) {
+        let Some(Followed(followed)) = (self.place.load(Relaxed) == 0).then(turn::keepsake).flatten() else {
+            return;
+        };
+        let is_own = |log: &Weak<_>| {
+            self.shown.get().is_some_and(|it| std::ptr::addr_eq(Arc::as_ptr(it), log.as_ptr()))
+        };
+        if let Entry::Occupied(earlier) = followed.lock().entry(self.address())
+            && !is_own(&earlier.get().0)
+        {
+            let (log, moves) = earlier.remove();
+            log.upgrade().inspect(|log| log.displace(moves));
         }
     }
 
@@ -165,6 +187,7 @@ impl<T> Log<T> {
 impl<T: Send + Sync + 'static> Log<T> {
     /// Adds an item, and returns its number. Readers get it once it is saved.
     pub fn push(&mut self, item: T) -> u64 {
+        self.note_address();
         let number = self.insert(Arc::new(item));
         if let Some(shown) = self.shown.get() {
             // It wakes no reader, and none looks beyond `saved`.
@@ -230,7 +253,10 @@ impl<T: Send + Sync + 'static> Log<T> {
     }
 
     fn list_as_followed(&self, object: &Cap, moves: u64) {
-        let (place @ 1.., Some(shown)) = (self.place.load(Relaxed), self.shown.get()) else { return };
+        self.note_address();
+        let place = Some(self.place.load(Relaxed)).filter(|&place| place != 0);
+        let place = place.or_else(|| object.has_inline(self).then(|| self.address()));
+        let (Some(place), Some(shown)) = (place, self.shown.get()) else { return };
         let Followed(followed) = object.keepsake().unwrap_or_else(|| {
             let new = Followed::default();
             object.keep_until_dropped(new.clone());
