@@ -10,4 +10,5 @@
 
 **Tests.** `no_item_is_missing_before_one_that_is_too_large` and `nothing_passes_an_item_whose_packet_was_lost`.
 
-**Left.** A batch still fails whole if its host has no memory left for replies, or its reader may hold no more references. She then has an error, and the items up to some earlier one.
+**A reply that failed whole**, for a quota or for memory, still let a reader who left `seen` out go on to a clean end, 44 items short. A model showed that on real processes.
+A hook where the host refuses a reply would have missed a timeout in flight, a facet's node and a certificate that fails. So a missing `seen` now counts as 0, and such a reader's second call is `Invalid`. That breaks programs that call a bare `next()` in a loop, loudly. The test is `any_client_reads_one_by_calling_next_once_at_a_time`.

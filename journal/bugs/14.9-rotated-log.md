@@ -21,4 +21,5 @@ Comparing addresses at each push was not built: a map shifts its entries, and a 
 Also `a_log_that_is_taken_ends_its_readers_though_its_object_is_not_saved`.
 
 **`mem::take` in an object that is not saved** was shown again on real processes. A log that lies in the object itself cannot shift, so `follow` now notes its address, and the next push or `follow` of another log there ends its readers.
-The test is `so_does_one_that_is_moved_out_of_its_field_but_not_one_that_shifts_in_a_list`. It stays open for a log in a collection or a box, for one that a `&mut self` method followed, and for a new log that comes with its items and gets no more.
+The test is `so_does_one_that_is_moved_out_of_its_field_but_not_one_that_shifts_in_a_list`. It stays open for a log in a collection or a box, for one that an async method followed, and for a new log that comes with its items and gets no more.
+Asking the runtime where the object lies failed, since a turn holds its lock. So a call of an object with room for a log costs two stores to a thread-local.

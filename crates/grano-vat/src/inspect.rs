@@ -114,15 +114,6 @@ impl Peer {
 }
 
 impl Cap {
-    /// Whether `part` lies in the hosted object itself, and not behind a pointer. It is false during an exclusive turn.
-    pub fn has_inline<T>(&self, part: &T) -> bool {
-        let servant = self.object().and_then(|object| object.servant.try_read_recursive());
-        servant.as_ref().and_then(|it| it.as_deref()).is_some_and(|servant| {
-            let start = std::ptr::from_ref(servant).addr();
-            (start..start + size_of_val(servant)).contains(&std::ptr::from_ref(part).addr())
-        })
-    }
-
     /// Tells this very reference and its clones from any other that exists, and never changes as promises settle.
     pub fn handle(&self) -> impl std::hash::Hash + use<> {
         let address: *const () = match &self.0 {

@@ -85,11 +85,15 @@ impl<O: Object> Servant for Hosted<O> {
         if call.method == DESCRIBE.index {
             Request::open(Incoming(call), describe::METHOD).1.value(&O::Interface::description());
         } else {
+            #[cfg(feature = "ledger")]
+            crate::durable::note_called(&self.0);
             O::Interface::call(&self.0, Incoming(call));
         }
     }
 
     fn call_mut(&mut self, call: Call) {
+        #[cfg(feature = "ledger")]
+        crate::durable::note_called(&self.0);
         O::Interface::call_mut(&mut self.0, Incoming(call));
     }
 

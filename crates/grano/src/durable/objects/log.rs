@@ -1,5 +1,6 @@
 //! A numbered list inside a saved object, which readers follow.
 
+use std::cell::Cell;
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::fmt;
@@ -255,7 +256,7 @@ impl<T: Send + Sync + 'static> Log<T> {
     fn list_as_followed(&self, object: &Cap, moves: u64) {
         self.note_address();
         let place = Some(self.place.load(Relaxed)).filter(|&place| place != 0);
-        let place = place.or_else(|| object.has_inline(self).then(|| self.address()));
+        let place = place.or_else(|| is_inline(self).then(|| self.address()));
         let (Some(place), Some(shown)) = (place, self.shown.get()) else { return };
         let Followed(followed) = object.keepsake().unwrap_or_else(|| {
             let new = Followed::default();
@@ -290,6 +291,25 @@ impl<T: Send + Sync + 'static> Log<T> {
 /// Runs `tell` once the running turn is saved, if ever. Its replies wait for just that, so this is one.
 pub(in crate::durable) fn once_saved(tell: impl FnOnce() + Send + Sync + 'static) {
     Responder::callback(move |outcome: Result<_>| _ = outcome.map(|_| tell())).reply(Ok(Default::default()));
+}
+
+thread_local! {
+    /// The addresses of the last object with room for a log whose method this thread has called.
+    static CALLED: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
+}
+
+/// Before each synchronous method.
+#[inline]
+pub(crate) fn note_called<O>(object: &O) {
+    if size_of::<O>() >= size_of::<Log<()>>() {
+        CALLED.set((std::ptr::from_ref(object).addr(), size_of::<O>()));
+    }
+}
+
+/// Whether it lies in that object itself, and not behind a pointer.
+fn is_inline<T>(log: &Log<T>) -> bool {
+    let (start, size) = CALLED.get();
+    (start..start + size).contains(&std::ptr::from_ref(log).addr())
 }
 
 fn marked<T>((key, item): (&Key, &Arc<T>)) -> (u32, Arc<T>) {

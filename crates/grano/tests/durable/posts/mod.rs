@@ -5,7 +5,6 @@ mod faults;
 mod guests;
 mod kills;
 mod letters;
-mod money;
 mod repeats;
 
 use std::rc::Rc;

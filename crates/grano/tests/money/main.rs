@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use grano::testing::Network;
 use grano::{
-    CallKey, Data, ErrorKind, Fleet, Forward, Node, Peer, Ref, Result, SavedRef, Table, This, Ticket, Trace,
+    CallKey, Contact, Data, ErrorKind, Fleet, Forward, Node, Peer, Ref, Result, SavedRef, SecretKey, Table,
+    This, Ticket, Trace,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Deserializer, Serialize};
+use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
-
-use crate::sites::Site;
 
 /// While this is set, the nodes stand for a release that cannot read a [`Slip`].
 static IS_BAD_RELEASE: AtomicBool = AtomicBool::new(false);
@@ -166,7 +166,8 @@ const TENANTS: [(&str, usize); 4] = [("payer", 0), ("relay", 0), ("bob", 1), ("c
 
 struct Banks {
     network: Network,
-    sites: [Site; 3],
+    keys: [SecretKey; 3],
+    folder: TempDir,
     nodes: Vec<Node>,
     client: Peer,
     tickets: BTreeMap<&'static str, Ticket>,
@@ -176,9 +177,10 @@ struct Banks {
 
 impl Banks {
     async fn open(seed: u64) -> Result<Self> {
-        let (network, sites) = (Network::seeded(seed), [(); 3].map(|()| Site::new()));
+        let (network, folder) = (Network::seeded(seed), TempDir::new().unwrap());
+        let keys = [(); 3].map(|()| network.key());
         let (client, (nodes, tickets, revocable)) = (network.peer().await, Default::default());
-        let mut it = Self { network, sites, nodes, client, tickets, revocable };
+        let mut it = Self { network, keys, folder, nodes, client, tickets, revocable };
         for index in 0..3 {
             it.nodes.push(it.start(index).await?);
         }
@@ -194,7 +196,9 @@ impl Banks {
             for (to, ticket) in
                 [("bob", &it.tickets["bob"]), ("relay", &it.tickets["relay"]), ("carol", &carols)]
             {
-                it.account(from).add_payee(to, it.client.open::<Account>(ticket)).await?;
+                if to != from {
+                    it.account(from).add_payee(to, it.client.open::<Account>(ticket)).await?;
+                }
             }
             it.revocable.push(carols);
         }
@@ -202,9 +206,12 @@ impl Banks {
     }
 
     async fn start(&self, index: usize) -> Result<Node> {
-        let fleet = Fleet { seeds: self.sites.iter().map(Site::contact).collect(), nodes: Vec::new() };
-        let builder =
-            self.sites[index].builder().fleet(fleet).saved::<Account>().allow_saved_refs::<Account>();
+        let contact = |key: &SecretKey| Contact { key: key.public(), hints: vec!["bank.invalid:1".into()] };
+        let fleet = Fleet { seeds: self.keys.iter().map(contact).collect(), nodes: Vec::new() };
+        let builder = Node::builder()
+            .key(self.keys[index].clone())
+            .data_dir(self.folder.path().join(index.to_string()));
+        let builder = builder.fleet(fleet).saved::<Account>().allow_saved_refs::<Account>();
         let node = self.network.node(builder.restore_with(Counter::load)).await?;
         node.peers().await.map(|_| node)
     }
@@ -216,14 +223,14 @@ impl Banks {
     }
 
     async fn back_up(&self) -> Result<()> {
-        self.nodes[0].backup(self.sites[0].scratch.path().join("backup")).await
+        self.nodes[0].backup(self.folder.path().join("backup")).await
     }
 
     async fn restore(&mut self) -> Result<()> {
-        let site = &self.sites[0];
+        let (backup, data) = (self.folder.path().join("backup"), self.folder.path().join("0"));
         self.nodes[0].close().await;
-        site.wipe();
-        grano::restore_backup(site.scratch.path().join("backup"), site.data(), grano::Purpose::Live)?;
+        std::fs::remove_dir_all(&data).unwrap();
+        grano::restore_backup(backup, data, grano::Purpose::Live)?;
         self.nodes[0] = self.start(0).await?;
         self.nodes[0].reopen_grants().await.map(drop)
     }
@@ -394,7 +401,7 @@ async fn run(seed: u64) -> Result<()> {
     Ok(())
 }
 
-/// `MONEY_SEEDS` runs more.
+/// `MONEY_SEEDS` runs more. No other test may use a [`Slip`].
 #[tokio::test(start_paused = true)]
 async fn each_payment_is_paid_once_or_refunded_once_unless_a_restore_lists_it() -> Result<()> {
     for seed in 0..std::env::var("MONEY_SEEDS").map_or(4, |count| count.parse().unwrap()) {
