@@ -49,6 +49,7 @@ impl Account {
             given_to: Default::default(),
             promised_forwards: 0.into(),
             cuts: 0.into(),
+            has_left: false.into(),
             lost_sends: Default::default(),
             lost_elsewhere: Default::default(),
             tokens: Tokens::new(rounds, peer),
