@@ -41,6 +41,7 @@ export interface Waits {
   ];
   Settled: [reference: Id];
   Broken: [reference: Id];
+  CutOff: [peer: string, node: string];
   Ready: [reference: Id];
   Flush: [reference: Id];
   Identity: [reference: Id];

@@ -8,11 +8,13 @@ import { createInterface } from 'node:readline';
 import { PassThrough, Readable } from 'node:stream';
 import { buffer } from 'node:stream/consumers';
 import { test } from 'node:test';
+import { setTimeout } from 'node:timers/promises';
 import {
   Cancelled,
   cancel,
   connect,
   Failed,
+  GranoError,
   type Items,
   items,
   release,
@@ -28,7 +30,7 @@ function* lines(): Generator<Buffer> {
   yield* LINES;
 }
 
-test('sources', { timeout: 120_000 }, async (all) => {
+test('sources', { timeout: 200_000 }, async (all) => {
   const soon = { timeout: 20_000 };
   await using site = await startCluster();
   await using me = await connect();
@@ -45,9 +47,9 @@ test('sources', { timeout: 120_000 }, async (all) => {
       for (const reads of [1, 4]) {
         const source = make();
         const first = me.stream(source);
-        for (let read = 0; read < reads; read++) await first.next();
+        for (let read = 0; read < reads; read++) await first.next(read);
         await fails(me.stream(source).next(), Failed, 'open it anew');
-        assert.equal((await first.next())?.length, reads === 1 ? 1 : undefined);
+        assert.equal((await first.next(Math.min(reads, 3)))?.length, reads === 1 ? 1 : undefined);
       }
   });
 
@@ -90,7 +92,7 @@ test('sources', { timeout: 120_000 }, async (all) => {
     release(unread);
     await desk.echo(0);
     bell.emit('ring', 2);
-    assert.deepEqual(await read.next(), [[2]]);
+    assert.deepEqual(await read.next(1), [[2]]);
   });
 
   await all.test('a repeated upload is whole, or fails', soon, async () => {
@@ -100,7 +102,7 @@ test('sources', { timeout: 120_000 }, async (all) => {
       const store = async (stream: Stream<Uint8Array>) => {
         if (!isFirst) return buffer(items(stream));
         isFirst = false;
-        for (let read = 0; read < reads; read++) await stream.next();
+        for (let read = 0; read < reads; read++) await stream.next(read);
         throw new Error('a fault');
       };
       await desk.put('share', me.host({ store }));
@@ -140,13 +142,24 @@ test('sources', { timeout: 120_000 }, async (all) => {
       };
       await fails(me.host({ read }).read(stream), Failed, 'a fault');
     },
+    async 'gives up a wait, and is killed'(stream) {
+      await using site = await startCluster();
+      const reader = await me.open(site.carol).reader(stream);
+      await reader.give_up();
+      await site.cause('kill');
+      await fails(reader.read(), GranoError as never);
+    },
   };
   for (const [how, leave] of Object.entries(readers))
-    await all.test(`one stops once its reader ${how}`, soon, async () => {
+    await all.test(`one stops once its reader ${how}`, { timeout: 60_000 }, async () => {
       const [[asked, pull], [closed, cancel]] = [latch(), latch()];
       using stream = me.stream(new ReadableStream({ pull: () => pull(), cancel }, { highWaterMark: 0 }));
       await leave(stream, asked);
-      await closed;
+      // A broken session keeps what it held for 30 s.
+      await Promise.race([
+        closed,
+        setTimeout(15_000, null, { ref: false }).then(() => assert.fail('it waits')),
+      ]);
     });
 
   await all.test('an item that was taken and never given is logged', soon, async ({ mock }) => {

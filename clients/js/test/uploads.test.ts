@@ -32,7 +32,7 @@ test('streams that a client makes', async (all) => {
     }
     const stream = me.stream(damaged());
     await fails(desk.join(stream), Failed, 'a bad sector');
-    await fails(stream.next(), Failed, 'a bad sector');
+    await fails(stream.next(1), Failed, 'a bad sector');
     await fails(desk.join(me.stream([new Date() as never])), Failed, 'cannot be sent');
   });
 
@@ -40,6 +40,12 @@ test('streams that a client makes', async (all) => {
     const stream = me.stream([Uint8Array.of(1), Uint8Array.of(2)]);
     await Promise.all([stream.next(0), fails(stream.next(0), Invalid, 'another reader')]);
     await fails(desk.join(stream), Failed, 'another reader');
+  });
+
+  await all.test('so does one who has no count, and may have missed an answer', async () => {
+    const stream = me.stream([1, 2]);
+    await stream.next();
+    await fails(stream.next(), Invalid, 'given up');
   });
 
   await all.test('what a source gives before it is read is kept', soon, async () => {
@@ -52,7 +58,10 @@ test('streams that a client makes', async (all) => {
     const reading = createInterface(Readable.from(['one\ntwo\n']));
     const lines = me.stream(reading);
     await once(reading, 'close');
-    assert.deepEqual([await lines.next(), await lines.next(), await lines.next()], [['one'], ['two'], null]);
+    assert.deepEqual(
+      [await lines.next(), await lines.next(1), await lines.next(2)],
+      [['one'], ['two'], null],
+    );
   });
 
   await all.test("a child's output that Node has discarded never passes for an empty one", soon, async () => {
@@ -129,7 +138,7 @@ test('streams that a client makes', async (all) => {
     ] as const) {
       const [called, looped] = [me.stream([1, item, 3]), items(me.stream([1, item, 3]))];
       assert.deepEqual([await called.next(), (await looped.next()).value], [[1], 1]);
-      for (const stream of [called, called, looped, looped]) await fails(stream.next(), Failed, words);
+      for (const stream of [called, called, looped, looped]) await fails(stream.next(1), Failed, words);
     }
   });
 
@@ -160,7 +169,7 @@ test('streams that a client makes', async (all) => {
     await setTimeout(50);
     input.end('two\n');
     assert.deepEqual(
-      [await stream.next(), await stream.next(), await stream.next()],
+      [await stream.next(), await stream.next(1), await stream.next(2)],
       [['one'], ['two'], null],
     );
   });

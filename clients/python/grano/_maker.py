@@ -1,6 +1,7 @@
 """The object that stands for a stream at its maker."""
 
 import asyncio
+import contextlib
 import contextvars
 import itertools
 import logging
@@ -8,8 +9,9 @@ import weakref
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from typing import Any, Generic, TypeVar
 
+from ._engine import Body, Engine
 from ._errors import Cancelled, Error, Failed, Invalid
-from ._hosting import Objects, carry_call, current_call, text_of
+from ._hosting import Caller, Objects, carry_call, current_call, text_of
 from ._owners import claim, forget_unused
 from ._references import Handle, Made
 from ._tries import Beginning
@@ -24,7 +26,7 @@ _LOST = "a stream took an item after its reader had left, and that item is lost"
 
 def make_stream(objects: Objects, items: Iterable[T] | AsyncIterable[T]) -> Handle:
     # It must not hold the handle, which would then never be collected.
-    maker = Maker(items, lambda: objects.engine.tell("Drop", new))
+    maker = Maker(objects.engine, items, lambda: objects.engine.tell("Drop", new))
     new: int = objects.add(maker, "Stream", {"any": ["next"]}, on_free=maker._stop)
     return Made(objects.engine, new, maker._beginning, weakref.WeakMethod(maker._call_failed))
 
@@ -32,9 +34,14 @@ def make_stream(objects: Objects, items: Iterable[T] | AsyncIterable[T]) -> Hand
 class Maker(Generic[T]):
     """Gives an iterable's items to one reader."""
 
-    def __init__(self, items: Iterable[T] | AsyncIterable[T], release: Callable[[], None]) -> None:
+    def __init__(
+        self, engine: Engine, items: Iterable[T] | AsyncIterable[T], release: Callable[[], None]
+    ) -> None:
         """`release` lets go of the program's own reference."""
+        self._engine = engine
         self._release = release
+        # The wait that fails if a reader who has given up her own is cut off.
+        self._watch: int | None = None
         self._beginning = Beginning()
         self._is_asked = False
         self._waiting = 0
@@ -51,7 +58,10 @@ class Maker(Generic[T]):
 
     async def next(self, seen: int | None = None) -> None:
         call = current_call()
-        seen = self._given if seen is None else seen
+        # Only its count tells that a reader has missed an answer, so one that has none is a first read.
+        seen = seen or 0
+        if seen == self._given:
+            self._unwatch()
         if seen == self._given and self._batch is None:
             if isinstance(self._source, _AsyncSource):
                 self._pull = self._pull or asyncio.create_task(self._take())
@@ -63,7 +73,7 @@ class Maker(Generic[T]):
                 await self._take()
         if call.gone.done():
             call.refuse(call.gone.result())
-            self._withdraw(call.gone.result(), is_remote=call.caller is not None)
+            self._withdraw(call.gone.result(), call.caller)
         elif seen != self._given:
             call.refuse(Invalid(_TAKEN))
         elif self._batch is None:
@@ -78,13 +88,25 @@ class Maker(Generic[T]):
             if self._batch:
                 self._given, self._batch, self._pull = self._given + 1, None, None
 
-    def _withdraw(self, why: Error, *, is_remote: bool) -> None:
+    def _withdraw(self, why: Error, reader: Caller | None) -> None:
         if self._waiting == 0 and not isinstance(why, Cancelled):
             # A broken session keeps the stream for a while, and its source must take nothing meanwhile.
             self._stop()
-        elif self._waiting == 0 and is_remote:
-            # She may ask again or let go, and the program's variable must not hide that.
+        elif self._waiting == 0 and reader is not None:
+            # She may ask again, let go or break. Neither a variable nor her session must hide that.
             self._release()
+            self._unwatch()
+            with contextlib.suppress(Error):
+                self._watch = self._engine.wait(self._watch_ended, "CutOff", reader.peer, reader.node)
+
+    def _watch_ended(self, why: Body | Error) -> None:
+        if not isinstance(why, Cancelled):
+            self._stop()
+
+    def _unwatch(self) -> None:
+        if self._watch is not None:
+            self._engine.tell("Cancel", self._watch)
+        self._watch = None
 
     def _call_failed(self) -> None:
         # One that nobody has read can be passed again.
@@ -92,6 +114,7 @@ class Maker(Generic[T]):
             self._stop()
 
     def _stop(self) -> None:
+        self._unwatch()
         if self._source is not None:
             if self._batch or (isinstance(self._source, _AsyncSource) and self._source.has_item):
                 logging.getLogger("grano").error(_LOST)

@@ -35,11 +35,11 @@ async def test_a_source_that_a_stream_has_read_fails_another(
     me: grano.Client, make: Callable[[], Source], reads: int
 ) -> None:
     first = me.stream(source := make())
-    for _ in range(reads):
-        await first.next()
+    for seen in range(reads):
+        await first.next(seen)
     with pytest.raises(grano.Failed, match="open it anew"):
         await me.stream(source).next()
-    assert await first.next() == ([LINES[1]] if reads == 1 else None)
+    assert await first.next(min(reads, 3)) == ([LINES[1]] if reads == 1 else None)
 
 
 async def test_a_file_must_be_at_its_start(me: grano.Client) -> None:
@@ -75,8 +75,8 @@ async def test_a_repeated_upload_is_whole_or_fails(
         async def upload(self, stream: grano.Stream[bytes]) -> None:
             if self.is_first:
                 self.is_first = False
-                for _ in range(reads):
-                    await stream.next()
+                for seen in range(reads):
+                    await stream.next(seen)
                 raise OSError("a fault")
             stored.append(b"".join([part async for part in grano.items(stream)]))
 
@@ -92,8 +92,10 @@ async def test_a_repeated_upload_is_whole_or_fails(
     assert stored == [file.getvalue()] * is_anew
 
 
-@pytest.mark.parametrize("how", ["is revoked", "lets go", "fails the call"])
-async def test_a_source_stops_once_its_reader(me: grano.Client, site: Site, how: str) -> None:
+@pytest.mark.parametrize("how", ["is revoked", "lets go", "fails the call", "gives up and is killed"])
+async def test_a_source_stops_once_its_reader(
+    me: grano.Client, site: Site, how: str, request: pytest.FixtureRequest
+) -> None:
     asked, closed = asyncio.Event(), asyncio.Event()
 
     async def jobs() -> AsyncIterator[str]:
@@ -119,6 +121,12 @@ async def test_a_source_stops_once_its_reader(me: grano.Client, site: Site, how:
         reader = await me.open(site["carol"]).reader(stream)
         await reader.give_up()
         await reader.close()
+    elif how == "gives up and is killed":
+        site, cause = await asyncio.to_thread(request.getfixturevalue, "faulty_site")
+        reader = await me.open(site["carol"]).reader(stream)
+        await reader.give_up()
+        await asyncio.to_thread(cause, "kill")
+        await grano.broken(reader)
     else:
         with pytest.raises(grano.Failed, match="a fault"):
             await me.host(Reader()).read(stream)

@@ -23,7 +23,7 @@ async def test_a_failure_never_passes_for_the_end(me: grano.Client, site: Site) 
     with pytest.raises(grano.Failed, match="a bad sector"):
         await me.open(site["carol"]).join(stream)
     with pytest.raises(grano.Failed, match="a bad sector"):
-        await stream.next()
+        await stream.next(1)
     with pytest.raises(grano.Failed):
         await me.open(site["carol"]).join(me.stream([object()]))
 
@@ -48,6 +48,12 @@ async def test_a_stream_that_is_let_go_closes_what_makes_its_items(me: grano.Cli
     with me.stream(endless()) as stream:
         assert await stream.next() == [1]
     await closed.wait()
+
+
+async def test_a_read_with_no_count_is_a_first_one(me: grano.Client) -> None:
+    await (stream := me.stream([1, 2])).next()
+    with pytest.raises(grano.Invalid, match="given up"):
+        await stream.next()
 
 
 async def test_a_wrong_count_is_invalid(me: grano.Client) -> None:
@@ -86,8 +92,8 @@ def test_an_exit_never_passes_for_the_end(step: str) -> None:
                 await asyncio.get_running_loop().shutdown_asyncgens()
             for _ in range(2):
                 with pytest.raises(grano.Failed, match="exiting"):
-                    await stream.next()
-            assert await plain.next() == [2]
+                    await stream.next(1)
+            assert await plain.next(1) == [2]
             producer.cancel()
 
     asyncio.run(main())
@@ -100,7 +106,7 @@ async def test_an_item_that_cannot_be_sent_is_the_final_error(me: grano.Client, 
     assert (await called.next(), await anext(looped)) == ([1], 1)
     for _ in range(2):
         with pytest.raises(grano.Failed, match=words):
-            await called.next()
+            await called.next(1)
         with pytest.raises(grano.Failed, match=words):
             await anext(looped)
 

@@ -7,7 +7,7 @@ use grano::internals::Codec;
 use grano::{Any, Data, Ref, Role};
 use grano_vat::turn::{Options, Scope};
 use grano_vat::untyped::{Encode, IntoCap, Raw};
-use grano_vat::{Cap, Env, Error, ErrorKind, Payload, Result};
+use grano_vat::{Cap, Contact, Env, Error, ErrorKind, Payload, PublicKey, Result};
 
 use crate::calls::Unsent;
 use crate::client::Client;
@@ -92,6 +92,11 @@ impl Client {
             Command::Broken { wait, reference } => {
                 let broken = typed(reference)?.broken();
                 self.wait::<()>(wait, async move { Err(broken.await) });
+            }
+            Command::CutOff { wait, peer, node } => {
+                let node = Contact { key: key_of(&node)?, hints: Vec::new() };
+                let root = self.peer.raw().root_of(&node, key_of(&peer)?);
+                self.wait::<()>(wait, async move { Err(root.when_broken().await) });
             }
             Command::Ready { wait, reference } => {
                 let reference = typed(reference)?;
@@ -230,6 +235,13 @@ impl Client {
         }
         Ok(())
     }
+}
+
+fn key_of(hex: &str) -> Result<PublicKey> {
+    let byte = |at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
+    let bytes: Option<Vec<u8>> = (0..hex.len()).step_by(2).map(byte).collect();
+    let key = bytes.and_then(|it| it.try_into().ok()).map(PublicKey);
+    key.ok_or_else(|| Error::new(ErrorKind::Invalid, "that is no caller's key"))
 }
 
 fn no_longer_kept() -> Error {

@@ -9,6 +9,7 @@ use grano_wire::{Beacon, ExportId, GateName, ObjectId, Payload, PublicKey, Resul
 use crate::host::Host;
 use crate::ids::{Import, LinkId, LinkKey, PeerId, SessionId};
 use crate::link::log::Urgency;
+use crate::link::reach::Reach;
 use crate::link::references::Reference;
 
 pub type Errands<H> = VecDeque<Errand<H>>;
@@ -105,6 +106,7 @@ pub struct Redeem<H: Host> {
 
 pub struct Giver<H: Host> {
     pub link: LinkId,
+    pub reach: Reach,
     pub session: SessionId,
     /// Keeps the holder's number from going to another peer.
     pub _shared: H::Session,
@@ -115,7 +117,7 @@ pub struct AskMaker<G> {
     pub name: GateName,
     pub hints: String,
     pub sharer: PublicKey,
-    pub sponsor: LinkId,
+    pub sponsor: (LinkId, Reach),
     /// Absent if its maker has been asked already, and only the hints are new.
     pub gate: Option<G>,
 }

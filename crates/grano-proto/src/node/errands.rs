@@ -91,7 +91,8 @@ impl<H: Host> Endpoint<H> {
 
     /// After an error, its promise has been broken.
     pub(super) fn present(&mut self, mut gift: Box<Redeem<H>>) -> Result<()> {
-        let (hints, sponsor) = (take(&mut gift.hints), gift.giver.as_ref().map(|giver| giver.link));
+        let (hints, sponsor) =
+            (take(&mut gift.hints), gift.giver.as_ref().map(|giver| (giver.link, giver.reach)));
         let failed = self.with_node(gift.node, &hints, sponsor, |link| {
             match link.and_then(|link| Ok((link.session_with(gift.holder, gift.host)?, link))) {
                 Ok((s, link)) => {

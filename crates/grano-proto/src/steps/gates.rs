@@ -102,7 +102,13 @@ impl<H: Host> Link<H> {
         }
         if is_new || is_dialling {
             let hints = if name.maker == self.remote { &self.hints } else { hints }.to_owned();
-            let ask = AskMaker { name, hints, sharer, sponsor: self.id, gate: is_new.then(|| gate.clone()) };
+            let ask = AskMaker {
+                name,
+                hints,
+                sharer,
+                sponsor: (self.id, self.dial.reach),
+                gate: is_new.then(|| gate.clone()),
+            };
             self.errands.push_back(Errand::Hold(Box::new(ask)));
         }
         Ok(gate)

@@ -57,6 +57,7 @@ impl<H: Host> Link<H> {
             holder: session.peer,
             giver: Some(Giver {
                 link: self.id,
+                reach: self.dial.reach,
                 session: self.sessions.id(s),
                 _shared: session.shared.clone(),
             }),
