@@ -43,6 +43,7 @@ class Maker(Generic[T]):
         # The wait that fails if a reader who has given up her own is cut off.
         self._watch: int | None = None
         self._beginning = Beginning()
+        self._items: object = items
         self._is_asked = False
         self._waiting = 0
         self._source: Iterator[T] | _AsyncSource[T] | None = (
@@ -124,7 +125,10 @@ class Maker(Generic[T]):
         try:
             if not self._is_asked:
                 self._is_asked = True
-                claim(self._source.items if isinstance(self._source, _AsyncSource) else self._source)
+                claim(
+                    self._items,
+                    self._source.items if isinstance(self._source, _AsyncSource) else self._source,
+                )
             if isinstance(self._source, _AsyncSource):
                 self._batch = await self._source.take()
             elif self._source is not None:
@@ -152,7 +156,7 @@ class Maker(Generic[T]):
             self._pull.cancel()
         if isinstance(self._source, _AsyncSource):
             self._source.stop()
-        self._source = self._pull = None
+        self._items = self._source = self._pull = None
         forget_unused()
 
 

@@ -1,9 +1,10 @@
 """A stream owns its source from the first item, or it fails."""
 
 import contextlib
-import io
+import inspect
 import sys
 import weakref
+from typing import Any
 
 from ._errors import Failed
 
@@ -14,23 +15,27 @@ _weakly_read: weakref.WeakValueDictionary[int, object] = weakref.WeakValueDictio
 _read: dict[int, object] = {}
 
 
-def claim(iterator: object) -> None:
-    """It raises if that is no longer whole."""
-    if not _is_whole(iterator):
+def claim(items: object, iterator: object) -> None:
+    """It raises if they are no longer whole. A file's iterator may be new, and go on where it was."""
+    sources = [items, iterator] if hasattr(items, "read") else [iterator]
+    if not all(map(_is_whole, sources)):
         raise Failed(_NOT_WHOLE)
-    try:
-        _weakly_read[id(iterator)] = iterator
-    except TypeError:
-        _read[id(iterator)] = iterator
+    for source in sources:
+        try:
+            _weakly_read[id(source)] = source
+        except TypeError:
+            _read[id(source)] = source
 
 
-def _is_whole(iterator: object) -> bool:
-    if isinstance(iterator, io.IOBase) and iterator.seekable():
+def _is_whole(source: Any) -> bool:
+    """A file need not be an `IOBase`, as a temporary one is not. An asynchronous one cannot be asked."""
+    can_tell = hasattr(source, "seekable") and not inspect.iscoroutinefunction(getattr(source, "tell", None))
+    if can_tell and source.seekable():
         # A text file that is being iterated does not tell.
         with contextlib.suppress(OSError):
-            return iterator.tell() == 0
+            return bool(source.tell() == 0)
         return False
-    return id(iterator) not in _weakly_read and id(iterator) not in _read
+    return id(source) not in _weakly_read and id(source) not in _read
 
 
 def forget_unused() -> None:

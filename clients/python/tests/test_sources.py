@@ -3,8 +3,10 @@
 import asyncio
 import gc
 import io
+import tempfile
 import weakref
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
+from typing import IO
 
 import pytest
 from desk import Site
@@ -42,8 +44,9 @@ async def test_a_source_that_a_stream_has_read_fails_another(
     assert await first.next(min(reads, 3)) == ([LINES[1]] if reads == 1 else None)
 
 
-async def test_a_file_must_be_at_its_start(me: grano.Client) -> None:
-    file = io.BytesIO()
+@pytest.mark.parametrize("make", [io.BytesIO, tempfile.NamedTemporaryFile, tempfile.SpooledTemporaryFile])
+async def test_a_file_must_be_at_its_start(me: grano.Client, make: Callable[[], IO[bytes]]) -> None:
+    file = make()
     file.write(b"one\n")
     with pytest.raises(grano.Failed, match="open it anew"):
         await me.stream(file).next()
