@@ -1,5 +1,7 @@
 //! A numbered list inside a saved object, which readers follow.
 
+use std::cell::Cell;
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::fmt;
 use std::panic::{RefUnwindSafe, UnwindSafe};
@@ -116,8 +118,8 @@ impl<T> Log<T> {
     /// Sets this log aside, as for an archive, and leaves an empty one. Its readers get the rest of its items and then
     /// an error, so that they follow the new one.
     ///
-    /// Use this in place of [`std::mem::take`]. A reader follows the log and not the field, and nothing can see a
-    /// log move inside an object that is not saved.
+    /// Use this in place of [`std::mem::take`]. In an object that is not saved, such a move shows only with the new
+    /// log's first push, and not at all in a collection or a box.
     pub fn take(&mut self) -> Self {
         self.end_readers();
         std::mem::take(self)
@@ -134,6 +136,27 @@ impl<T> Log<T> {
         }
         if ![place, 0].contains(&last) {
             self.end_readers();
+        }
+    }
+
+    /// No save looks through an object that is not saved. There a log's place is its address, if that cannot shift.
+    fn address(&self) -> u64 {
+        std::ptr::from_ref(self).addr() as u64
+    }
+
+    /// Tells the readers of another log that was at this one's address.
+    fn note_address(&self) {
+        let Some(Followed(followed)) = (self.place.load(Relaxed) == 0).then(turn::keepsake).flatten() else {
+            return;
+        };
+        let is_own = |log: &Weak<_>| {
+            self.shown.get().is_some_and(|it| std::ptr::addr_eq(Arc::as_ptr(it), log.as_ptr()))
+        };
+        if let Entry::Occupied(earlier) = followed.lock().entry(self.address())
+            && !is_own(&earlier.get().0)
+        {
+            let (log, moves) = earlier.remove();
+            log.upgrade().inspect(|log| log.displace(moves));
         }
     }
 
@@ -165,6 +188,7 @@ impl<T> Log<T> {
 impl<T: Send + Sync + 'static> Log<T> {
     /// Adds an item, and returns its number. Readers get it once it is saved.
     pub fn push(&mut self, item: T) -> u64 {
+        self.note_address();
         let number = self.insert(Arc::new(item));
         if let Some(shown) = self.shown.get() {
             // It wakes no reader, and none looks beyond `saved`.
@@ -230,7 +254,10 @@ impl<T: Send + Sync + 'static> Log<T> {
     }
 
     fn list_as_followed(&self, object: &Cap, moves: u64) {
-        let (place @ 1.., Some(shown)) = (self.place.load(Relaxed), self.shown.get()) else { return };
+        self.note_address();
+        let place = Some(self.place.load(Relaxed)).filter(|&place| place != 0);
+        let place = place.or_else(|| is_inline(self).then(|| self.address()));
+        let (Some(place), Some(shown)) = (place, self.shown.get()) else { return };
         let Followed(followed) = object.keepsake().unwrap_or_else(|| {
             let new = Followed::default();
             object.keep_until_dropped(new.clone());
@@ -264,6 +291,25 @@ impl<T: Send + Sync + 'static> Log<T> {
 /// Runs `tell` once the running turn is saved, if ever. Its replies wait for just that, so this is one.
 pub(in crate::durable) fn once_saved(tell: impl FnOnce() + Send + Sync + 'static) {
     Responder::callback(move |outcome: Result<_>| _ = outcome.map(|_| tell())).reply(Ok(Default::default()));
+}
+
+thread_local! {
+    /// The addresses of the last object with room for a log whose method this thread has called.
+    static CALLED: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
+}
+
+/// Before each synchronous method.
+#[inline]
+pub(crate) fn note_called<O>(object: &O) {
+    if size_of::<O>() >= size_of::<Log<()>>() {
+        CALLED.set((std::ptr::from_ref(object).addr(), size_of::<O>()));
+    }
+}
+
+/// Whether it lies in that object itself, and not behind a pointer.
+fn is_inline<T>(log: &Log<T>) -> bool {
+    let (start, size) = CALLED.get();
+    (start..start + size).contains(&std::ptr::from_ref(log).addr())
 }
 
 fn marked<T>((key, item): (&Key, &Arc<T>)) -> (u32, Arc<T>) {
