@@ -9,6 +9,7 @@ mod stage;
 mod cases {
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
+    pub mod deputys_alarm_outlasts_revocation;
     pub mod empty_objects_fill_memory;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
@@ -39,6 +40,9 @@ fn main() -> Fallible<()> {
         "share_does_not_follow" => finish(virtual_time()?, share_does_not_follow::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
+        "deputys_alarm_outlasts_revocation" => {
+            finish(virtual_time()?, deputys_alarm_outlasts_revocation::run())
+        }
         "late_free" => late_free::run(),
         "neighbours_send_keeps_ledger" => finish(virtual_time()?, neighbours_send_keeps_ledger::run()),
         "neighbours_share_does_not_follow" => {

@@ -2,11 +2,10 @@
 
 use std::cell::RefCell;
 
-use crate::CallKey;
-
 pub(crate) enum Mark {
     Set,
-    Key(CallKey),
+    /// With its text as it was read.
+    Key(String),
 }
 
 thread_local! {

@@ -32,7 +32,7 @@ impl Draft {
         for (place, mark) in marks.finish() {
             match mark {
                 Mark::Set => sets.insert(place),
-                Mark::Key(read) => read == *key && keys.insert(place),
+                Mark::Key(read) => read == key.as_str() && keys.insert(place),
             };
         }
         let spelling = Spelling { choose: |[lasting, _]| lasting, places: Some(Places { sets, keys }) };
