@@ -9,6 +9,7 @@ mod stage;
 mod cases {
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
+    pub mod deputys_alarm_outlasts_revocation;
     pub mod empty_objects_fill_memory;
     pub mod holders_share_call_keys;
     pub mod keeper_waits_for_deleted_files;
@@ -41,6 +42,9 @@ fn main() -> Fallible<()> {
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
         "holders_share_call_keys" => finish(virtual_time()?, holders_share_call_keys::run()),
         "old_ticket_opens_namesake" => finish(virtual_time()?, old_ticket_opens_namesake::run()),
+        "deputys_alarm_outlasts_revocation" => {
+            finish(virtual_time()?, deputys_alarm_outlasts_revocation::run())
+        }
         "late_free" => late_free::run(),
         "neighbours_share_does_not_follow" => {
             finish(virtual_time()?, neighbours_share_does_not_follow::run())
