@@ -199,7 +199,8 @@ impl Cap {
     fn has_memory(&self) -> bool {
         match self.hosted() {
             Some((_, host)) => host.vat.lock().accounts.admit(host.id, Resource::InboxBytes, 0).is_ok(),
-            None => !self.is_pending() && self.bytes_ahead_if_half_full().is_none(),
+            // Parked forwards may have filled their peer's account, so a session where nothing waits takes one regardless.
+            None => !self.is_pending() && self.bytes_ahead_if_half_full().is_none_or(|ahead| ahead == 0),
         }
     }
 

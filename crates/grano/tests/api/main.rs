@@ -23,6 +23,7 @@ mod membranes;
 mod misuse;
 mod neighbours;
 mod one_way;
+mod parked_forwards;
 mod peers;
 mod readiness;
 mod reconnecting;
