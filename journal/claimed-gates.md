@@ -35,10 +35,11 @@ A first try left `revocable_part` as it was, which made a claimed gate proven in
 `simulate --visitors` has holders keep a visitor's gates and put them on whatever they have, among the other deeds of the search for growing authority. 20,000 seeds pass, and each of the five rules about claims is caught within 600 when it is taken out.
 At first the holders also kept the references that the visitor had called. Those lead to their own objects, which an owner rightly gets back whole, so the search saw roles come off. They now keep only the gates.
 
-The simulator has no ledger. So `access/impostors.rs` plays the same game with real tenants, logins, saved guards and a restart, and judges `revoke_under`, `user()`, `path`, call keys, the quota and the tree.
+The simulator has no ledger. So `access/impostors.rs` plays the same game with real tenants, logins, saved guards and a restart, and judges `revoke_under`, `user()`, `path`, call keys, the quota and the tree. Its first seed found that `path` took every ancestor of another node's proven grant for proven. Now only a proven gate leaves its grant unmarked.
 
 ## What remains
 
 A key keeps its usual owner if the claims came with a proven share of the node that made them, since nobody else has that share. So two holders of the very same ticket of another node's, one of whom has been called by the other's guest, can meet in that guest's keys.
+Keys that rest on a claim alone are apart from proven ones, but not from each other: that is [6.1000](bugs/6.1000-stranger-takes-keys-behind-a-public-folder.md).
 A stranger who guesses both a key and its exact arguments can make that call first, and Alice's then counts as its repeat. An honest partner's first try is the same bytes.
 The ids in a held gate's lineage, and other nodes' entries in `path`, are still their makers' word. They cannot spell the owner of a call that came through the host's own grant alone.
