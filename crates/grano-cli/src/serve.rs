@@ -2,7 +2,7 @@
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{IsTerminal, Write};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::ToSocketAddrs;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
@@ -364,14 +364,10 @@ pub(crate) fn try_binding(address: impl ToSocketAddrs, is_own: &dyn Fn(u16) -> b
     std::net::TcpListener::bind(&found[..]).map(drop)
 }
 
-pub(crate) fn ocapn_addresses(config: &NodeConfig) -> impl Iterator<Item = SocketAddr> {
-    config.ocapn.iter().flat_map(|ocapn| ocapn.listen.into_iter().chain(ocapn.testing_tcp))
-}
-
 pub(crate) fn check_other_ports(config: &NodeConfig, is_own: &dyn Fn(u16) -> bool) -> Outcome {
     let metrics = config.metrics.iter().try_for_each(|address| try_binding(address.to_string(), is_own));
     metrics.map_err(|error| config.cannot_serve_metrics(&error))?;
-    let ocapn = ocapn_addresses(config).try_for_each(|address| try_binding(address, is_own));
+    let ocapn = config.ocapn_addresses().try_for_each(|address| try_binding(address, is_own));
     ocapn.map_err(|error| config.cannot_speak_ocapn(&error))
 }
 

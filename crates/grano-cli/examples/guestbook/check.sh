@@ -34,18 +34,18 @@ printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3
 grep -x 'guestbook_signatures_total 1' <&3
 
 # It starts again once its tenant has moved away.
-"$program" init . -a "$host:7110,$host:7120"
-for node in 0 1; do
+"$program" init . -a "$host:7110,$host:7120,$host:7130"
+for node in 0 1 2; do
   echo "app = { tenant = 'tenant$node' }" >>"node$node/grano.toml"
   "$program" -c "node$node" node >>log 2>&1 &
 done
-until "$program" -c node1 ticket mint tenant1 guestbook hall --out other 2>>log &&
-  "$program" -c node1 tenant move tenant1 "$host:7110" 2>>log; do
+until "$program" -c node2 ticket mint tenant2 guestbook hall --out other 2>>log &&
+  "$program" -c node2 tenant move tenant2 "$host:7110" 2>>log; do
   ((SECONDS < 180)) || { cat log; exit 1; }
   rm -f other
   sleep 0.2
 done
 kill $! && wait $!
 code=0
-timeout 5 "$program" -c node1 node >>log 2>&1 || code=$?
+timeout 10 "$program" -c node2 node >>log 2>&1 || code=$?
 ((code == 124)) || { cat log; exit 1; }

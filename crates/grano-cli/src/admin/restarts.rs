@@ -39,7 +39,7 @@ impl Host {
         } else if let Some(hindrance) = self.hindrance().await? {
             return Ok(Some(hindrance));
         }
-        restart::try_program(self).await?;
+        restart::try_program(&self.node, &self.config).await?;
         if self.monitor.restarting.swap(true, SeqCst) {
             return Ok(Some(Hindrance { why: "another command is restarting it".into(), may_pass: true }));
         }
