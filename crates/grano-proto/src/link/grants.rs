@@ -25,6 +25,7 @@ pub enum Cover {
 pub struct Want {
     pub lane: Lane,
     pub bytes: usize,
+    pub is_refusable: bool,
     pub stage: Stage,
 }
 

@@ -132,6 +132,7 @@ impl<H: Host> Link<H> {
         object: ObjectId,
         number: u64,
         bytes: u32,
+        is_refusable: bool,
     ) -> Result<(), Malformed> {
         // A stranger can only call a root, and could otherwise take a whole inbox without sending anything.
         let session = self.named_session(parties).filter(|&s| self.sessions[s].exports > 0);
@@ -140,7 +141,7 @@ impl<H: Host> Link<H> {
             return Ok(());
         };
         let lane = Lane { session: s, object };
-        let want = Want { lane, bytes: bytes as usize, stage: Stage::Waiting };
+        let want = Want { lane, bytes: bytes as usize, is_refusable, stage: Stage::Waiting };
         if !self.grants.add_want(number, want) {
             return Err(Malformed("space was asked for twice"));
         }
@@ -162,7 +163,9 @@ impl<H: Host> Link<H> {
     /// Returns whether it has granted that lane's first.
     fn grant_first(&mut self, lane: Lane) -> bool {
         let s = lane.session;
-        let Some((number, Want { bytes, .. })) = self.grants.first_waiting(lane) else { return false };
+        let Some((number, Want { bytes, is_refusable, .. })) = self.grants.first_waiting(lane) else {
+            return false;
+        };
         // The last of the room is for lanes with little here, so that busy objects do not hold up idle ones. And it may
         // take a small message to end the methods that have the rest.
         let is_light = || self.backlogs.waiting(lane) < LUMP && !self.grants.has_reserved_in(lane, LUMP);
@@ -173,9 +176,14 @@ impl<H: Host> Link<H> {
             self.grants.reserve(number);
             self.sessions[s].reserved += bytes;
             self.accounts.add(self.sessions[s].peer, Resource::GrantedBytes, bytes);
-            self.tell(&Frame::Granted { number, is_reserved: true });
+        } else if is_refusable && self.accounts.inbox(self.sessions[s].peer) == 0 {
+            // Methods may keep that room for ever, and a caller can be told so.
+            self.end_reservation(number);
+        } else {
+            return false;
         }
-        has_room
+        self.tell(&Frame::Granted { number, is_reserved: has_room });
+        true
     }
 
     /// A message has left its inbox.

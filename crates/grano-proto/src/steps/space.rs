@@ -6,6 +6,7 @@
 use grano_wire::{Frame, Payload};
 
 use crate::config::WINDOW;
+use crate::duty::Stake;
 use crate::host::Host;
 use crate::ids::{Lane, SessionSlot};
 use crate::link::lanes::Waiter;
@@ -54,11 +55,12 @@ impl<H: Host> Link<H> {
                     break;
                 }
                 self.space.asked.insert(*number, Asked::Waiting(lane));
-                wants.push((*number, message.payload.cost() as u32));
+                let stake = Stake::of_arrival(message.is_call, message.options.behalf);
+                wants.push((*number, message.payload.cost() as u32, !stake.is_for_one_way()));
             }
         }
-        for (number, bytes) in wants {
-            let want = |session| Frame::Want { session, object: lane.object, number, bytes };
+        for (number, bytes, is_refusable) in wants {
+            let want = |session| Frame::Want { session, object: lane.object, number, bytes, is_refusable };
             self.write_about(self.sessions[lane.session].parties, Some(Urgency::Normal), want);
         }
     }

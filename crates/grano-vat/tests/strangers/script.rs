@@ -693,7 +693,13 @@ impl Play<'_> {
                 match messages % 7 {
                     0 => Frame::Space { bytes, loan: bytes / 2 },
                     1 => Frame::Spare { bytes },
-                    2 => Frame::Want { session: FIRST, object: ObjectId::ROOT, number, bytes },
+                    2 => Frame::Want {
+                        session: FIRST,
+                        object: ObjectId::ROOT,
+                        number,
+                        bytes,
+                        is_refusable: is_refusing,
+                    },
                     3 => Frame::Granted { number: u64::from(bytes % 8), is_reserved: is_refusing },
                     4 => Frame::Unwant { number },
                     5 => Frame::Noted { through: bytes.into() },
