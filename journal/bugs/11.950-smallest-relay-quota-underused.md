@@ -1,6 +1,6 @@
 # 11.950: a transfer gets 76% of a relay's smallest quota
 
-**Found by** CI, in `a_transfer_on_a_short_path_uses_four_fifths_of_any_quota`, which is on virtual time and fails every time.
+**Found by** CI. `a_transfer_on_a_short_path_uses_four_fifths_of_the_smallest_quota` is on virtual time, fails every time, and is marked as expected to.
 
 **How it showed.** 100 kB at 5,000 bytes a second took 26.3 s, where the test allows under 25. Before large messages asked for space it took 24.7 s. The other quotas are as they were.
 

@@ -10,6 +10,6 @@
 
 The partner does know which of the two it has on its maker's word. A fix needs a third kind of proof, "proven to the giver", with the giver's tenant. It must go on the wire and into `SavedAccess`, and into the key's owner. Until then, keys that are drawn at random are safe, as `CallKey` advises for what comes out of a first-contact ticket.
 
-**Test.** None yet.
+**Test.** `roles/stranger_takes_keys_behind_public_folder.py`, an expected failure.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ mod cases {
     pub mod dead_spare_blocks_recovery;
     pub mod deputys_alarm_outlasts_revocation;
     pub mod empty_objects_fill_memory;
+    pub mod gated_send_refused_in_a_move;
     pub mod holders_share_call_keys;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
@@ -40,6 +41,7 @@ fn main() -> Fallible<()> {
         "share_does_not_follow" => finish(virtual_time()?, share_does_not_follow::run()),
         "keeper_waits_for_deleted_files" => finish(virtual_time()?, keeper_waits_for_deleted_files::run()),
         "late_answers_pass_budget" => finish(virtual_time()?, late_answers_pass_budget::run()),
+        "gated_send_refused_in_a_move" => finish(virtual_time()?, gated_send_refused_in_a_move::run()),
         "holders_share_call_keys" => finish(virtual_time()?, holders_share_call_keys::run()),
         "old_ticket_opens_namesake" => finish(virtual_time()?, old_ticket_opens_namesake::run()),
         "deputys_alarm_outlasts_revocation" => {

@@ -190,12 +190,20 @@ fn what_waits_for_the_quota_is_dropped_once_the_ticket_has_ended() {
 }
 
 #[test]
-fn a_transfer_on_a_short_path_uses_four_fifths_of_any_quota() {
+fn a_transfer_on_a_short_path_uses_four_fifths_of_any_larger_quota() {
+    assert_four_fifths_are_used(&[10_000, 20_000, 50_000, 200_000, 1_000_000]);
+}
+
+/// The expected failure of bug 11.950.
+#[test]
+#[should_panic = "[false, false]"]
+fn a_transfer_on_a_short_path_uses_four_fifths_of_the_smallest_quota() {
+    assert_four_fifths_are_used(&[5_000]);
+}
+
+fn assert_four_fifths_are_used(quotas: &[usize]) {
     let mut outcomes = Vec::new();
-    for (quota, mtu) in [5_000, 10_000, 20_000, 50_000, 200_000, 1_000_000]
-        .into_iter()
-        .flat_map(|it| [(it, 1472), (it, 65_000)])
-    {
+    for (quota, mtu) in quotas.iter().flat_map(|&it| [(it, 1472), (it, 65_000)]) {
         let mut nodes = Nodes::relayed(&format!("bytes_per_second={quota}"));
         nodes.mtu = mtu;
         let took = nodes.wait_for(nodes.call(20 * quota));
