@@ -192,8 +192,9 @@ async fn a_new_session_inherits_no_warning_from_one_that_has_been_dropped() -> R
 async fn a_long_move_refuses_no_neighbour_whose_session_is_slow_for_a_moment() -> Result<()> {
     let (bank, jobs) = (Bank::new().await?, Worker::default());
     let (carol, alice) = (bank.nodes[0].peer("carol").await?, bank.network.peer().await);
+    let backlog = Worker::default();
     let (own, alices, dave) =
-        (carol.host(Worker::default()), alice.host(jobs.clone()), bank.nodes[0].transient_peer());
+        (carol.host(backlog.clone()), alice.host(jobs.clone()), bank.nodes[0].transient_peer());
     let (carols, direct) = (give(&alice, &alices, &carol).await?, give(&alice, &alices, &dave).await?);
     let shelf = carol.host(Shelf(carols));
     let gated = dave.open::<Shelf>(carol.mint_for(&shelf, "shelf").outright().await?.ticket()).take().await?;
@@ -204,7 +205,9 @@ async fn a_long_move_refuses_no_neighbour_whose_session_is_slow_for_a_moment() -
         for _ in 0..30 {
             direct.oneway().work(0, Bytes::new())?;
             // This one is about to break, and is shut once the move has caught up.
-            accepted += u32::from(gated.oneway().work(0, Bytes::new()).is_ok());
+            let sent = gated.oneway().work(0, Bytes::new());
+            assert!(sent.is_ok() || backlog.done() == 1, "it was refused before that: {sent:?}");
+            accepted += u32::from(sent.is_ok());
             sleep(2 * GAP).await;
         }
         drop(stuck);
