@@ -79,3 +79,35 @@ async fn a_removal_after_a_restart_and_a_move_waits_long_only_for_a_keeper_that_
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_does_not_wait_for_a_departure_whose_destination_is_silent() -> Result<()> {
+    let it = Ring::start().await?;
+    let builder = Node::builder().temporary().saved::<Diary>();
+    let far = it.network.node(builder).await?;
+    let fleet =
+        Fleet { seeds: (0..3).map(|index| it.node(index).contact()).collect(), nodes: vec![far.contact()] };
+    it.nodes.iter().flatten().chain([&far]).for_each(|node| node.set_fleet(fleet.clone()));
+    let dave = it.node(0).peer("dave").await?;
+    let daves = give(&dave, &dave.create("diary", Diary::default()).await?, &it.bob).await?;
+    let (diary, _running) = (it.open(&it.alice, "diary").await?, daves.never());
+    let stopping = async {
+        sleep(SECOND).await;
+        it.network.isolate(&far);
+        sleep(2 * SECOND).await;
+        let began = Instant::now();
+        let leaving = async {
+            while it.server().is_none_or(|it| it == 0) {
+                sleep(MOMENT).await;
+            }
+            began.elapsed()
+        };
+        tokio::join!(it.node(0).shutdown(), leaving).1
+    };
+    let mut took = Duration::MAX;
+    let both = async { took = tokio::join!(it.node(0).move_peer(&dave, far.key()), stopping).1 };
+    let accepted = stops::sending(&diary, both).await;
+    assert!(took < 9 * SECOND, "{took:?}");
+    assert_eq!(diary.lines().await.map(|it| numbers_of(&it, "alice")), Ok(accepted));
+    Ok(())
+}
