@@ -42,13 +42,15 @@ fn paused_downloads_stay_within_the_budget() {
         let mut sources = Vec::new();
         for _ in 0..150 {
             let source: grano::Ref<Source> = share.clone().cast::<Sources>().get().await?;
-            sources.push((source.next().await?.map_or(0, length), source));
+            let batch = source.next(0_usize).await?.unwrap_or_default();
+            sources.push((batch.len(), length(batch), source));
         }
         let grown = heap::used() - before;
         assert!(grown < BUDGET as isize / 2, "the heap grew by {} MiB", grown >> 20);
 
-        let (mut read, first) = sources.swap_remove(0);
-        while let Some(chunks) = first.next().await? {
+        let (mut seen, mut read, first) = sources.swap_remove(0);
+        while let Some(chunks) = first.next(seen).await? {
+            seen += chunks.len();
             read += length(chunks);
         }
         assert_eq!(read, 3 << 20);
@@ -80,7 +82,7 @@ struct Source;
 
 #[grano::object]
 impl Source {
-    pub fn next(&self) -> Option<Vec<Bytes>> {
+    pub fn next(&self, _seen: usize) -> Option<Vec<Bytes>> {
         None
     }
 }
