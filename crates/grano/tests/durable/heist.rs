@@ -72,10 +72,10 @@ impl Safe {
     }
 
     pub fn send_a_haunt(&self, pick: u8) -> Result<()> {
-        self.item(pick)?.oneway().haunt_unless(is_secret())
+        self.item(pick)?.oneway().haunt()
     }
 
-    /// What a secret safe sends on its own reference runs with that one's access, which Mallory's revocation does not end.
+    /// What a secret safe posts on its own reference runs with that one's access, which Mallory's revocation does not end.
     pub fn haunt_unless(&mut self, is_from_secret: bool) -> Result<()> {
         self.touch();
         if is_from_secret { Ok(()) } else { self.haunt() }

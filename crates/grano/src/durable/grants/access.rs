@@ -33,7 +33,8 @@ impl Access {
 /// It fails outside a call, as in a task: take it in the method, and pass it along.
 ///
 /// Nothing can be minted under the access of a method that a shared call has reached on another peer, by a post, by a
-/// one-way message or from a task, since that share is unknown here. Its alarms and a [fallback](crate::Post::if_undelivered) are no different.
+/// one-way message or from a task, since that share is unknown here. The same goes for a [fallback](crate::Post::if_undelivered).
+/// A post's method and a fallback can set alarms under it, which mint nothing either. Any other such method must set them `outright`.
 /// Nobody knows for whom a plain tokio task or thread works, so the same goes for its calls once any tenant of its process
 /// has served a share. Run a tenant's own work with [`Peer::spawn_own`].
 pub fn access() -> Result<Access> {

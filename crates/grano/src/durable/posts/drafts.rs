@@ -182,7 +182,15 @@ impl Desk {
 
     /// The running call's access, with its logins. Under a bare account, an alarm could make shares after a logout.
     fn access(&self) -> Result<SavedAccess> {
-        let gates = crate::access()?.all_gates()?;
+        let access = crate::access()?;
+        // A caller hears of this. A post's sender would not, so that runs with its saved reference's access.
+        if access.is_for_unknown_share && !self.is_for_post {
+            return Err(invalid(
+                "this post would outlast its caller's share, which is unknown here: post it in the shared method \
+                 itself, or say `outright`. If a plain task or thread made this call for no caller, make it in `peer.spawn_own`",
+            ));
+        }
+        let gates = access.all_gates()?;
         self.outbox.tenant.access_with_logins(&self.outbox.term, &gates)
     }
 }

@@ -1,7 +1,5 @@
 //! Every turn has an access that can be saved, and it gives no more than its caller had.
 
-use std::time::Duration;
-
 use grano::testing::Network;
 use grano::{Data, Node, Peer, Promise, Ref, Result, SavedRef, This, Ticket};
 use tokio::time::sleep;
@@ -161,19 +159,13 @@ async fn a_payment_whose_method_fails_as_its_alarm_is_refused_is_undone_and_refu
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bot_calls_in_her_name_and_its_alarm_ends_with_her_login() -> Result<()> {
-    for is_logged_out in [false, true] {
-        let (network, day) = (Network::new(), Duration::from_secs(86_400));
-        let (alice, bot) = (Holder::new(&network, "alice").await?, Holder::new(&network, "bot").await?);
-        let (client, login) =
-            (network.peer().await, alice.peer.log_in(alice.ticket.grant_id(), 9 * day).await?);
-        client.open::<Account>(&bot.ticket).deposit_in(client.open::<Account>(login.ticket())).await?;
-        if is_logged_out {
-            alice.peer.revoke(login.id()).await?;
-        }
-        let expected = ["gift by alice", "alarm"];
-        assert_eq!(alice.notes(&network).await?, expected[..if is_logged_out { 1 } else { 2 }]);
-    }
+async fn a_bot_calls_in_her_name_but_sets_no_alarm_that_would_outlast_its_own_guest() -> Result<()> {
+    let network = Network::new();
+    let (alice, bot) = (Holder::new(&network, "alice").await?, Holder::new(&network, "bot").await?);
+    let (client, login) = (network.peer().await, alice.peer.log_in(alice.ticket.grant_id(), 9 * DAY).await?);
+    let hers = client.open::<Account>(login.ticket());
+    super::assert_says(client.open::<Account>(&bot.ticket).deposit_in(hers).await, "which is unknown here");
+    assert_eq!(alice.notes(&network).await?, ["gift by alice"]);
     Ok(())
 }
 
