@@ -4,16 +4,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use grano_wire::{ErrorKind, PartyId, Time};
 use parking_lot::Mutex;
 
 use crate::ids::{LinkKey, SessionId};
 use crate::receipt::Verdict;
-
-/// For this long a caller's calls may keep others waiting, until she has heard that an earlier one was invalid.
-pub(crate) const SHORT_HOLD: Duration = Duration::from_millis(200);
 
 /// A session, or one of the parties that its other node sends for.
 pub(crate) type Principal = (SessionId, Option<PartyId>);
@@ -52,8 +48,8 @@ pub(crate) struct State {
     /// The refusals that she has yet to hear of, and those of them that a link has made as they were sent.
     pub unheard: usize,
     unsent: usize,
-    /// When the first of them was made, unless any is an overload.
-    invalid_since: Option<Time>,
+    /// Those of them that are overloads.
+    overloads: usize,
     /// A host has waited too long for her to.
     pub is_deaf: bool,
 }
@@ -123,9 +119,8 @@ impl Mandate {
     }
 
     /// Whether her calls behind one are refused too. Otherwise they wait.
-    pub fn refuses_calls(&self, now: Time, holds_others: impl FnOnce() -> bool) -> bool {
-        let State { unheard, invalid_since, .. } = *self.state.lock();
-        unheard > 0 && invalid_since.is_none_or(|since| now - since >= SHORT_HOLD && holds_others())
+    pub fn refuses_calls(&self) -> bool {
+        self.state.lock().overloads > 0
     }
 
     /// Whether there is one that its target's node does not know of.
@@ -161,13 +156,13 @@ impl Mandate {
     }
 
     /// Holds her forwards back until the result is dropped.
-    pub fn note_refusal(self: &Arc<Self>, kind: ErrorKind, is_unsent: bool, now: Time) -> UnheardRefusal {
+    pub fn note_refusal(self: &Arc<Self>, kind: ErrorKind, is_unsent: bool) -> UnheardRefusal {
         let mut state = self.state.lock();
-        let since = if state.unheard == 0 { Some(now) } else { state.invalid_since };
-        state.invalid_since = since.filter(|_| kind != ErrorKind::Overloaded);
+        let is_overload = kind == ErrorKind::Overloaded;
+        state.overloads += usize::from(is_overload);
         state.unheard += 1;
         state.unsent += usize::from(is_unsent);
-        UnheardRefusal { mandate: self.clone(), is_unsent }
+        UnheardRefusal { mandate: self.clone(), is_unsent, is_overload }
     }
 }
 
@@ -210,12 +205,14 @@ impl Drop for Unstarted {
 pub struct UnheardRefusal {
     mandate: Arc<Mandate>,
     is_unsent: bool,
+    is_overload: bool,
 }
 
 impl Drop for UnheardRefusal {
     fn drop(&mut self) {
         let mut state = self.mandate.state.lock();
         state.unheard -= 1;
+        state.overloads -= usize::from(self.is_overload);
         state.unsent -= usize::from(self.is_unsent);
     }
 }

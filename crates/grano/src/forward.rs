@@ -61,8 +61,7 @@ use crate::{Data, Result};
 ///   methods. After each 15 s with no answer, 8 MiB more go on. After ten minutes with no room, the next is refused.
 ///   Senders on the facet's own node count as one caller.
 /// - If the target refuses one as `Overloaded`, her calls that are on their way are refused too, and her other
-///   messages wait until she has heard so. After `Invalid` her calls wait too, unless they have kept others waiting
-///   for 0.2 s.
+///   messages wait until she has heard so. After `Invalid` her calls wait too.
 /// - A forward on a promise may be holding up the message that would resolve it. So after 90 s it is refused as
 ///   `Overloaded`, or lost if it is one-way.
 /// - After a takeover, forwards to another ledger's objects wait for up to 18.4 s, until none that the silent member

@@ -3,6 +3,7 @@
 mod forwards;
 mod group;
 mod ring;
+mod router;
 mod slow_path;
 mod stage;
 
@@ -17,8 +18,10 @@ mod cases {
     pub mod neighbours_send_keeps_ledger;
     pub mod neighbours_share_does_not_follow;
     pub mod old_restore_revives_saved_reference;
+    pub mod one_way_call_back_waits;
     pub mod open_tickets_fill_budget;
     pub mod outages_break_quiet_link;
+    pub mod own_nodes_giver_is_overtaken;
     pub mod refused_forward_holds_others;
     pub mod retirement_strands_ward;
     pub mod running_methods_fill_budget;
@@ -51,6 +54,8 @@ fn main() -> Fallible<()> {
         "old_restore_revives_saved_reference" => {
             finish(real_time()?, old_restore_revives_saved_reference::run())
         }
+        "one_way_call_back_waits" => finish(virtual_time()?, one_way_call_back_waits::run()),
+        "own_nodes_giver_is_overtaken" => finish(virtual_time()?, own_nodes_giver_is_overtaken::run()),
         "open_tickets_fill_budget" => finish(virtual_time()?, open_tickets_fill_budget::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),

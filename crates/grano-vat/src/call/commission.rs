@@ -72,8 +72,8 @@ impl Commission {
         let Some(question) = self.question.filter(|_| error.is_refusal()) else { return };
         mark("a forward was refused");
         let is_held = Rule::ForwardAwaitsRefusal.holds();
-        let (this, is_unsent, now) = (self.clone(), matches!(by, Refuser::Link), self.session.vat.now());
-        let unheard = is_held.then(|| self.mandate.note_refusal(error.kind(), is_unsent, now));
+        let (this, is_unsent) = (self.clone(), matches!(by, Refuser::Link));
+        let unheard = is_held.then(|| self.mandate.note_refusal(error.kind(), is_unsent));
         let hear = async move {
             let Session { vat, id, .. } = &*this.session;
             this.until(|| !is_held || !vat.lock().awaits_hearing(*id, this.party, question)).await;

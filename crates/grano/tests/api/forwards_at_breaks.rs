@@ -215,10 +215,11 @@ async fn forwards_behind_a_refusal_go_on_in_order_once_it_is_heard() {
         tokio::join!(last, outage).0.unwrap();
         let kind = if fits { ErrorKind::Overloaded } else { ErrorKind::Invalid };
         assert_eq!(first.await.unwrap_err().kind(), kind);
-        // If it was already on its way, it is refused too: behind an overload, or since the recipient waits behind it.
+        // Behind an overload, it is refused too if it was already on its way.
         match second.await {
             Ok(()) => assert_eq!(stage.lines(), [1, 2, 3], "{placing:?}"),
             Err(why) => {
+                assert!(fits, "{placing:?}");
                 assert_eq!((why.kind(), stage.lines()), (ErrorKind::Overloaded, vec![2, 3]), "{placing:?}")
             }
         }
@@ -226,7 +227,7 @@ async fn forwards_behind_a_refusal_go_on_in_order_once_it_is_heard() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_call_behind_an_invalid_one_only_waits_if_it_holds_nobody_up() {
+async fn a_call_behind_an_invalid_one_waits_until_that_has_been_heard() {
     for placing in PLACINGS {
         let stage = Stage::new(placing).await;
         stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
@@ -240,12 +241,12 @@ async fn a_call_behind_an_invalid_one_only_waits_if_it_holds_nobody_up() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nobody_waits_for_a_silent_caller_to_hear_that_her_call_was_refused() {
-    for (placing, fits) in PLACINGS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+async fn nobody_waits_for_a_silent_caller_to_hear_that_her_call_was_refused_as_an_overload() {
+    for placing in PLACINGS {
         let stage = Stage::new(placing).await;
         let _polls = stage.fill().await;
         stage.network.mute(stage.hosts.last().unwrap(), &stage.alice);
-        let first = if fits { stage.hers.watch(9u32) } else { stage.hers.print() };
+        let first = stage.hers.watch(9u32);
         let second = stage.hers.append(1u32);
         // She shares a node with that document, so the facet cannot reach it either.
         if placing[0] != 3 {
@@ -254,8 +255,7 @@ async fn nobody_waits_for_a_silent_caller_to_hear_that_her_call_was_refused() {
             assert_eq!(stage.lines(), [10], "{placing:?}");
         }
         stage.network.heal();
-        let kind = if fits { ErrorKind::Overloaded } else { ErrorKind::Invalid };
-        assert_eq!(first.await.unwrap_err().kind(), kind, "{placing:?}");
+        assert_eq!(first.await.unwrap_err().kind(), ErrorKind::Overloaded, "{placing:?}");
         assert_eq!(second.await.is_ok(), stage.lines().contains(&1), "{placing:?}");
     }
 }
