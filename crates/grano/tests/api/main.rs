@@ -25,6 +25,7 @@ mod misuse;
 mod neighbours;
 mod one_way;
 mod overdrafts;
+mod parked_forwards;
 mod peers;
 mod polite_senders;
 mod readiness;
