@@ -16,6 +16,7 @@ async fn an_object_that_was_minted_in_hand_lives_on_for_a_foreign_holder() -> gr
             .data_dir(folder.path().join(index.to_string()))
             .key(keys[index].clone())
             .restore(|_| Ok(Doc::default()))
+            .allow_copies::<Doc>()
     };
     let home = network.node(builder(0).keepers([contact(1), contact(2)])).await?;
     let mut keepers = Vec::new();
