@@ -63,6 +63,7 @@ impl Responder {
         match &self.0 {
             _ if held::is_holding() => false,
             Recipient::Outside(exit) => exit.lets_out_now() && exit.responder.push(bytes),
+            Recipient::Shared(caller) => caller.lock().push(bytes),
             Recipient::Remote(session, question) => {
                 let mut links = session.vat.lock();
                 links.await_link(session.id);

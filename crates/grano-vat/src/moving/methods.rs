@@ -12,7 +12,6 @@ use std::task::Poll;
 
 use grano_proto::rules::Rule;
 use grano_proto::{TICK, interrupted};
-use parking_lot::Mutex;
 
 use crate::call::Responder;
 use crate::cap::object::{Pause, WeakCap};
@@ -93,10 +92,7 @@ impl Turn {
     /// The method's own answer would be withheld by then. The result never completes.
     fn release_at_break(&self, responder: &mut Responder) -> Option<BoxFuture<'static>> {
         let (host, gates) = (self.target.hosted()?.1.clone(), self.target.gates().clone());
-        let caller = Arc::<Mutex<Responder>>::default();
-        let take = |caller: &Mutex<Responder>| std::mem::take(&mut *caller.lock());
-        let relay = caller.clone();
-        *caller.lock() = responder.intercept(move |result| take(&relay).pass_on(result));
+        let caller = responder.share();
         Some(Box::pin(async move {
             loop {
                 let mut changes = Vec::from_iter(gates.tenures().map(|it| it.changed.listen()));
@@ -106,7 +102,8 @@ impl Turn {
                 any(&mut changes).await;
             }
             let why = host.when_closed(gates).await;
-            take(&caller).pass_on(Err(why.for_started()));
+            let caller = std::mem::take(&mut *caller.lock());
+            caller.pass_on(Err(why.for_started()));
             pending().await
         }))
     }
