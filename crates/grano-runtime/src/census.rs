@@ -23,13 +23,15 @@ pub(crate) struct Member {
     /// Absent without `/proc`. The thread is then taken to be blocked, so that no job waits for it.
     stat: Option<File>,
     is_in_jobs: AtomicBool,
+    /// What the last census saw.
+    was_asleep: AtomicBool,
 }
 
 impl Census {
     /// Counts this thread for as long as the result is kept.
     pub(crate) fn join(&self) -> Arc<Member> {
-        let member =
-            Arc::new(Member { stat: File::open("/proc/thread-self/stat").ok(), is_in_jobs: false.into() });
+        let stat = File::open("/proc/thread-self/stat").ok();
+        let member = Arc::new(Member { stat, is_in_jobs: false.into(), was_asleep: false.into() });
         let mut members = self.members.lock();
         members.retain(|member| member.strong_count() > 0);
         members.push(Arc::downgrade(&member));
@@ -59,7 +61,13 @@ impl Member {
         result
     }
 
+    /// One that computes also sleeps for a moment, at a lock or a page fault. So it takes two censuses running.
     fn is_blocked(&self) -> bool {
+        let is_asleep = self.is_asleep();
+        self.was_asleep.swap(is_asleep, Relaxed) && is_asleep
+    }
+
+    fn is_asleep(&self) -> bool {
         let is_runnable = |stat: &File| {
             // The line is "ID (NAME) STATE ...", and a name has 15 bytes at most.
             let mut line = [0; 48];
