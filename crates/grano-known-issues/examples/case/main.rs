@@ -8,6 +8,7 @@ mod slow_path;
 mod stage;
 
 mod cases {
+    pub mod buffered_set_is_no_repeat;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
     pub mod deputys_alarm_outlasts_revocation;
@@ -17,6 +18,7 @@ mod cases {
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
+    pub mod longer_wait_pays_twice;
     pub mod neighbours_share_does_not_follow;
     pub mod old_restore_revives_saved_reference;
     pub mod old_ticket_opens_namesake;
@@ -37,6 +39,8 @@ use tokio::runtime::{Builder, Runtime};
 
 fn main() -> Fallible<()> {
     match &*std::env::args().nth(1).ok_or("name a case")? {
+        "buffered_set_is_no_repeat" => finish(virtual_time()?, buffered_set_is_no_repeat::run()),
+        "longer_wait_pays_twice" => finish(virtual_time()?, longer_wait_pays_twice::run()),
         "cycle_through_shared_state" => finish(virtual_time()?, cycle_through_shared_state::run()),
         "dead_spare_blocks_recovery" => finish(virtual_time()?, dead_spare_blocks_recovery::run()),
         "empty_objects_fill_memory" => finish(real_time()?, empty_objects_fill_memory::run()),

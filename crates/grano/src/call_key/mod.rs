@@ -55,7 +55,7 @@ impl<'de> Read<'de> for CallKey {
         #[cfg(feature = "ledger")]
         if from.is_for_arguments() {
             let (text, key) = (from.input, Self(Read::read(from)?).with_owner());
-            crate::data::marks::note(text, || crate::data::marks::Mark::Key(key.0.clone()));
+            crate::data::marks::note(text, || Some(crate::data::marks::Mark::Key(key.0.clone())));
             return Ok(key);
         }
         Read::read(from).map(Self)

@@ -14,8 +14,22 @@ thread_local! {
 }
 
 /// For the value that `input` begins with.
-pub(crate) fn note(input: &[u8], mark: impl FnOnce() -> Mark) {
-    NOTED.with_borrow_mut(|noted| noted.as_mut().map(|it| it.push((input.as_ptr().addr(), mark()))));
+pub(crate) fn note(input: &[u8], mark: impl FnOnce() -> Option<Mark>) {
+    NOTED.with_borrow_mut(|noted| {
+        noted.as_mut().map(|it| it.extend(mark().map(|it| (input.as_ptr().addr(), it))))
+    });
+}
+
+/// For a list that is read as a `T`. Serde tells a set from a list by nothing but its type.
+pub(crate) fn note_list<T>(input: &[u8]) {
+    const SETS: [&str; 5] = [
+        "alloc::collections::binary_heap::",
+        "alloc::collections::btree::set::",
+        "std::collections::hash::set::",
+        "hashbrown::set::",
+        "indexmap::set::",
+    ];
+    note(input, || SETS.iter().any(|it| std::any::type_name::<T>().starts_with(it)).then_some(Mark::Set));
 }
 
 /// Takes those of the message that this thread is about to read.

@@ -2,6 +2,8 @@
 //!
 //! Each is paid once or refunded once. Only a restore may leave one in doubt, and then it is listed.
 
+mod standing;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;

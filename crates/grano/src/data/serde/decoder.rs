@@ -169,6 +169,10 @@ impl<'de> Deserializer<'de> for Decoder<'_, 'de> {
 
     /// A byte string will do for a list of numbers.
     fn deserialize_seq<V: Visitor<'de>>(mut self, visitor: V) -> Result<V::Value> {
+        #[cfg(feature = "ledger")]
+        if self.from.mode == Mode::Call {
+            crate::data::marks::note_list::<V::Value>(self.from.input);
+        }
         let Some(bytes) = self.take(|head| if let Head::Bytes(bytes) = head { Some(bytes) } else { None })?
         else {
             return self.deserialize_any(visitor);

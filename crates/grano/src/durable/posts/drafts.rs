@@ -135,13 +135,10 @@ impl Desk {
                 };
                 let access = if is_outright { self.access().unwrap_or_default() } else { self.access()? };
                 let is_for_unknown_share = !is_outright && turn::is_for_unknown_share();
-                let ran = self.past.echo.map_or(millis(term.core.date()), |echo| echo.0);
-                let earliest = match when {
-                    Some(When::After(wait)) => {
-                        ran.saturating_add(wait.as_millis().try_into().unwrap_or(Millis::MAX))
-                    }
-                    _ => ran.max(time),
-                };
+                // A date may have been worked out from the clock, so an echo keeps only its wait.
+                let now = millis(term.core.date());
+                let ran = self.past.echo.map_or(now, |echo| echo.0);
+                let earliest = ran.saturating_add(time.saturating_sub(now).saturating_sub(1));
                 let setting =
                     Setting { setter: Setter::of(&access), is_for_unknown_share, earliest, lineage: None };
                 let under = if is_outright { SavedAccess::default() } else { access };

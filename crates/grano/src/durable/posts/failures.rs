@@ -127,7 +127,7 @@ pub(super) fn note(
         setter: Setter::of(&SavedAccess::default()),
         is_for_unknown_share: true,
         earliest: echo.map_or(now, |echo| echo.0),
-        lineage: lineage.and_then(|it| it.next(1)),
+        lineage,
     });
     let generation = Echo::generation(echo, term);
     Alarm { to: None, under, content, generation, setting }.put(tenant.space, sender, id, batch);

@@ -11,7 +11,7 @@ use super::receipts::Fate;
 use crate::durable::objects::outbox::Outbox;
 use crate::durable::records;
 
-/// Each post in a row costs its receiver a record, so an endless chain must lose its lineage.
+/// Each letter in a row costs its receiver a record, so an endless chain must lose its lineage.
 const LONGEST: u8 = 32;
 
 /// What a post has of the keyed call that led to it.
@@ -20,7 +20,7 @@ pub(super) struct Lineage {
     /// The same in each run of that call. No receiver can work out another's.
     pub id: Hash,
     run: CallRun,
-    /// How many posts have led to this one.
+    /// How many letters have led to this one.
     length: u8,
     /// No turn on its way has sent a second post.
     is_only: bool,
@@ -38,6 +38,8 @@ pub(super) struct Taken {
     run: CallRun,
     /// The hash of its call, if it was the only one and has succeeded.
     only: Option<Hash>,
+    /// When the latest was taken.
+    pub time: Millis,
 }
 
 impl Lineage {
@@ -48,11 +50,15 @@ impl Lineage {
         Ok(Self { id: keyed::hash(&[&secret[..], &key].concat()), run, length: 0, is_only: true })
     }
 
-    /// For each of a turn's `posts`.
-    pub fn next(self, posts: usize) -> Option<Self> {
-        let (id, length, is_only) =
-            (keyed::hash(&self.id), self.length.saturating_add(1), self.is_only && posts == 1);
-        (length <= LONGEST).then_some(Self { id, length, is_only, ..self })
+    /// For each of a turn's `posts`. An alarm keeps the id, since another run may take more alarms to the same letter.
+    pub fn among(self, posts: usize) -> Self {
+        Self { is_only: self.is_only && posts == 1, ..self }
+    }
+
+    /// For a letter.
+    pub fn sent(self) -> Option<Self> {
+        let (id, length) = (keyed::hash(&self.id), self.length.saturating_add(1));
+        (length <= LONGEST).then_some(Self { id, length, ..self })
     }
 
     pub fn shown_to(self, host: PublicKey) -> Self {
@@ -68,8 +74,8 @@ impl Lineage {
     }
 
     /// `None` unless its method has run.
-    pub fn taken(&self, call: &Bytes, fate: &Fate) -> Option<Taken> {
+    pub fn taken(&self, call: &Bytes, fate: &Fate, time: Millis) -> Option<Taken> {
         let only = (self.is_only && *fate == Fate::Ran).then(|| keyed::hash(call));
-        matches!(fate, Fate::Ran | Fate::Failed(_)).then_some(Taken { run: self.run, only })
+        matches!(fate, Fate::Ran | Fate::Failed(_)).then_some(Taken { run: self.run, only, time })
     }
 }

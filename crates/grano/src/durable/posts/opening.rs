@@ -12,7 +12,7 @@ use super::drafts::{Cause, Desk, Draft, Past};
 use super::receipts::{Arrival, Envelope, Fate, answer};
 use super::restored::Echo;
 use super::rows::{Alarm, Keys};
-use super::{fitness, invalid, restored};
+use super::{fitness, invalid, millis, restored};
 use crate::Object;
 use crate::durable::leadership::node_bootstrap::arguments;
 use crate::durable::records;
@@ -113,7 +113,8 @@ fn take_letter(
             let echo = if envelope.may_be_repeat { echo()? } else { None };
             desk.borrow_mut().begin_post(Past { echo, lineage });
             let fate = Fate::of(run(call))?;
-            receipt.taken = lineage.and_then(|it| Some((it.id, it.taken(call, &fate)?)));
+            let now = millis(outbox.term.core.date());
+            receipt.taken = lineage.and_then(|it| Some((it.id, it.taken(call, &fate, now)?)));
             fate
         }
     };

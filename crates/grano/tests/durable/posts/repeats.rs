@@ -1,9 +1,9 @@
 //! A keyed call is known again by its values, and a one-way one that is refused is counted.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, BinaryHeap, HashMap, HashSet, LinkedList, VecDeque};
 
 use grano::testing::Network;
-use grano::{Any, CallKey, Data, ErrorKind, Forward, Node, Ref, Result, Value};
+use grano::{Any, CallKey, Data, ErrorKind, Forward, Node, Ref, Result, Serde, Value};
 
 #[derive(Default, Data)]
 struct Till(u32);
@@ -14,9 +14,24 @@ enum Order {
     Goods { counts: HashMap<String, BTreeSet<u8>>, steps: Vec<u8> },
 }
 
+/// The order of the first three matters.
+type Lists = (
+    VecDeque<u16>,
+    LinkedList<u16>,
+    Serde<VecDeque<u16>>,
+    BinaryHeap<u16>,
+    Serde<BTreeSet<u16>>,
+    Serde<Option<HashSet<u16>>>,
+);
+
 #[grano::object]
 impl Till {
     pub fn take(&mut self, #[once] key: CallKey, _order: Option<Order>) -> u32 {
+        self.0 += 1;
+        self.0
+    }
+
+    pub fn sort(&mut self, #[once] key: CallKey, _lists: Lists) -> u32 {
         self.0 += 1;
         self.0
     }
@@ -57,6 +72,21 @@ async fn a_repeat_may_have_its_maps_and_sets_in_any_order_but_not_its_lists() ->
     ];
     for other in others {
         assert_eq!(take(other).await.unwrap_err().kind(), ErrorKind::Invalid);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn order_matters_for_each_type_that_keeps_it_whoever_reads_it() -> Result<()> {
+    let network = Network::new();
+    let (_node, till) = till(&network).await?;
+    let till = till.cast::<Any>();
+    for reversed in [6, 0, 1, 2, 3, 4, 5] {
+        let items = |index| if index == reversed { [2, 1] } else { [1, 2] };
+        let lists = (0..6).map(|index| Value::List(items(index).map(Value::Int).into()));
+        let reply = till.call("sort", &["key".into(), Value::List(lists.collect())]).await;
+        let expected = if reversed < 3 { Err(ErrorKind::Invalid) } else { Ok(1) };
+        assert_eq!(reply.and_then(|it| it.to::<u32>()).map_err(|it| it.kind()), expected, "{reversed}");
     }
     Ok(())
 }
