@@ -27,6 +27,7 @@ pub(super) struct Outgoing {
     /// The most bytes that one copy has sent, since all members were last in step.
     pub copied: AtomicU64,
     /// Whoever lacks an entry before this one must give up, since Raft drops no entry that a stream may still read.
+    /// Raft must be dropping those, or it would offer them again for ever, and never a copy.
     floor: watch::Sender<u64>,
 }
 
@@ -55,9 +56,7 @@ impl Compaction {
         let (entries, bytes) = (group.machine.applied().next_index(), log.bytes_appended());
         if is_outgrown(group) {
             *self = Self { entries, bytes };
-            let floor = last_span(group);
-            compact(raft, floor).await;
-            outgoing.floor.send_replace(floor);
+            outgoing.floor.send_replace(compact(raft, last_span(group)).await);
             outgoing.copied.store(0, Relaxed);
             return;
         }
@@ -73,12 +72,14 @@ impl Compaction {
     }
 }
 
-/// Raft drops only what its last snapshot covers, so the rest goes the next time.
-async fn compact(raft: &Raft, keep_from: u64) {
+/// Raft drops only what its last snapshot covers, so the rest goes the next time. Returns the first entry that stays.
+async fn compact(raft: &Raft, keep_from: u64) -> u64 {
+    let keep_from = keep_from.min(raft.metrics().borrow_watched().snapshot.next_index());
     if let Some(upto) = keep_from.checked_sub(1) {
         let _ = raft.trigger().purge_log(upto).await;
     }
     let _ = raft.trigger().snapshot().await;
+    keep_from
 }
 
 /// The first entry of the latest span that has been applied.
