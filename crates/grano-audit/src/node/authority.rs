@@ -76,10 +76,11 @@ impl Authority {
         Self { spared, way: Way::Moved, ..Self::of(self.object, self.tenant) }
     }
 
-    /// What a ticket opens, in a result.
+    /// What a ticket opens, in a result. An object that returns itself keeps every gate of its caller.
     pub fn reopened(&self, ticket: &Self) -> Self {
+        let passed = if ticket.object == self.object { self.gates.clone() } else { self.membranes() };
         Self {
-            gates: [ticket.gates.clone(), put_on(ticket.tenant, &self.membranes())].concat(),
+            gates: [ticket.gates.clone(), put_on(ticket.tenant, &passed)].concat(),
             way: Way::Fetched,
             ..ticket.clone()
         }
