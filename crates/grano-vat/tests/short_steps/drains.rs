@@ -30,7 +30,7 @@ fn a_poll_costs_the_same_however_many_tenants_have_no_work() {
         assert_eq!(Vec::from_iter(drain.behind().iter().map(|it| it.messages)), [1]);
         drop(pause);
         net.flow();
-        assert!((0..count / 100).any(|_| drain.poll() == Progress::Done));
+        assert!((0..3 * count / 200).any(|_| drain.poll() == Progress::Done));
         longest
     });
     assert!(!has_grown(few, many), "a poll went from {few} rows to {many}");
@@ -49,7 +49,7 @@ fn a_poll_costs_the_same_however_many_senders_have_yet_to_answer() {
             net.flow();
             drain.poll() == Progress::Done
         };
-        assert!((0..5).any(|_| is_done()), "answers that had come were left for later polls");
+        assert!((0..8).any(|_| is_done()), "answers that had come were left for later polls");
         longest
     });
     assert!(!has_grown(few, many), "a poll went from {few} rows to {many}");
@@ -79,7 +79,7 @@ fn asking_and_shutting_the_senders_take_steps_of_one_size_however_many_tenants_m
         let (vat, mut drain) = (net.nodes[HOST].vat.clone(), None);
         let mut longest = longest_step(|| drain = Some(vat.begin_move(Tenure::new(), &tenants)));
         let mut drain = drain.unwrap();
-        for _asks_then_shuts in 0..2 {
+        for _asks_then_shuts_gifts_then_all in 0..3 {
             net.flow();
             longest = longest.max(longest_step(|| (0..20).for_each(|_| _ = drain.poll())));
         }
