@@ -12,7 +12,7 @@ use grano_vat::{LinkId, WorkerId, spin};
 
 use crate::census::thread_cpu_time;
 use crate::udp::Dedicated;
-use crate::websocket::Travelling;
+use crate::{tcp, websocket};
 
 /// Beyond this many letters, datagrams are dropped, as a full socket would drop them. A crowd's small ones get more room.
 const MOST_DATAGRAMS: usize = 1024;
@@ -48,15 +48,17 @@ impl Traffic {
 /// The socket that goes to another worker with a link.
 pub(crate) enum Berth {
     Udp(Dedicated),
-    Web(Travelling),
+    Web(websocket::Travelling),
+    /// Any datagrams that the link still tries go by the shared socket.
+    Tcp(tcp::Travelling),
     /// None does, since many links use it. Whoever reads it passes the link's datagrams on.
     Shared,
 }
 
 /// The terms on which a further worker has a link.
 pub(crate) struct Tenancy {
-    /// It goes back if its other end leaves there.
-    pub(crate) address: Address,
+    /// Where its datagrams get through to, if anywhere. It goes back when that changes.
+    pub(crate) address: Option<Address>,
     pub(crate) traffic: Traffic,
     pub(crate) is_lodger: bool,
 }

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
+use mio::event::Event;
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
 
@@ -16,6 +17,10 @@ pub(crate) const BUFFER_BYTES: usize = 4 << 20;
 /// The process's limit on open files.
 pub(crate) fn descriptors() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+pub(crate) fn has_hung_up(event: &Event) -> bool {
+    event.is_read_closed() || event.is_error()
 }
 
 pub(crate) fn address_of(socket: &Socket) -> io::Result<SocketAddr> {

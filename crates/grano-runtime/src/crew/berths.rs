@@ -4,13 +4,15 @@ use std::io;
 use std::sync::Arc;
 
 use grano_transport::Address;
-use grano_vat::Time;
+use grano_vat::{LinkId, Time, Vat};
 use mio::event::Event;
 use mio::{Registry, Token};
 
 use crate::desk::{Berth, Letter};
 use crate::env::SystemEnv;
 use crate::port::Port;
+use crate::socket;
+use crate::tcp::LentStreams;
 use crate::udp::{DedicatedSockets, Inbox, Outlet};
 use crate::websocket::WebSockets;
 
@@ -19,12 +21,14 @@ use crate::websocket::WebSockets;
 pub(super) enum Mooring {
     Udp(Token),
     Web(Address, Token),
+    Tcp(Token),
     Shared,
 }
 
 pub(super) struct Berths {
     udp: DedicatedSockets,
     pub(super) web: WebSockets,
+    pub(super) tcp: LentStreams,
     outlet: Outlet,
     inbox: Inbox,
     first: Arc<SystemEnv>,
@@ -32,6 +36,7 @@ pub(super) struct Berths {
 
 impl Berths {
     pub(super) fn new(
+        vat: Arc<Vat>,
         env: &SystemEnv,
         first: Arc<SystemEnv>,
         port: Arc<Port>,
@@ -41,6 +46,7 @@ impl Berths {
         Ok(Self {
             udp: DedicatedSockets::new(registry, env.counters.clone())?,
             web: web.sibling(registry, env.counters.clone())?,
+            tcp: LentStreams::new(vat, registry, env.counters.clone())?,
             outlet: Outlet::new(port, env.counters.clone()),
             inbox: Inbox::default(),
             first,
@@ -57,6 +63,7 @@ impl Berths {
             Berth::Web(socket) => {
                 (Mooring::Web(Address::of_websocket(socket.remote), socket.token), self.web.adopt(socket))
             }
+            Berth::Tcp(stream) => (Mooring::Tcp(self.tcp.add(stream)), true),
             Berth::Shared => (Mooring::Shared, true),
         }
     }
@@ -65,14 +72,17 @@ impl Berths {
         match mooring {
             Mooring::Udp(token) => Berth::Udp(self.udp.remove(token)),
             Mooring::Web(address, token) => Berth::Web(self.web.give_up(address.remote, token)),
+            Mooring::Tcp(token) => Berth::Tcp(self.tcp.remove(token)),
             Mooring::Shared => Berth::Shared,
         }
     }
 
-    pub(super) fn notice(&mut self, event: &Event) {
-        if !self.web.notice(event.token(), event.is_read_closed() || event.is_error()) {
+    /// A TCP connection is read at once. Returns the link that was heard so, and the bytes that came.
+    pub(super) fn notice(&mut self, event: &Event) -> Option<(LinkId, usize)> {
+        if !self.web.notice(event.token(), socket::has_hung_up(event)) {
             self.udp.notice(event.token());
         }
+        self.tcp.serve(event)
     }
 
     pub(super) fn has_input(&self) -> bool {
@@ -81,7 +91,7 @@ impl Berths {
 
     /// Reads for one turn. `take` gets the sockets back, so that it can reply.
     pub(super) fn read(&mut self, now: Time, mut take: impl FnMut(&mut Writer<'_>, Address, &mut [u8])) {
-        let Self { udp, web, outlet, inbox, first } = self;
+        let Self { udp, web, outlet, inbox, first, .. } = self;
         udp.read(inbox, |udp, address, datagram| {
             take(&mut Writer { udp, web, outlet, first }, address, datagram)
         });

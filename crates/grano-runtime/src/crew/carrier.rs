@@ -108,7 +108,7 @@ impl Carrier {
         let Tenancy { address, traffic, is_lodger } = &self.links[&link].tenancy;
         let status =
             self.vat.links().status(link).filter(|it| !it.is_closed && !it.until_overdue.is_zero())?;
-        self.datagrams.steady_address(link).filter(|it| it == address)?;
+        (self.datagrams.steady_address(link) == *address).then_some(())?;
         match is_lodger {
             true if traffic.peek() > lodgers::HEAVY_BETWEEN_LOOKS => None,
             true => {
@@ -138,7 +138,10 @@ impl Carrier {
 impl Wires for Carrier {
     fn receive(&mut self, events: &Events, heard: &mut dyn FnMut(LinkId)) {
         self.read_letters(heard);
-        events.iter().for_each(|event| self.sockets.notice(event));
+        for (link, bytes) in events.iter().filter_map(|event| self.sockets.notice(event)) {
+            self.links[&link].tenancy.traffic.count(bytes);
+            heard(link);
+        }
         self.sockets.read(self.vat.now(), |sockets, address, datagram| {
             if !self.datagrams.knows(datagram) {
                 self.first.leave(Letter::Datagram(address, datagram.to_vec()));
@@ -154,7 +157,7 @@ impl Wires for Carrier {
     }
 
     fn has_work(&self) -> bool {
-        self.sockets.has_input() || !self.env.desk.letters.is_empty()
+        self.sockets.has_input() || !self.env.desk.letters.is_empty() || self.sockets.tcp.has_trouble()
     }
 
     fn deadline(&mut self) -> Time {
@@ -169,6 +172,9 @@ impl Wires for Carrier {
         let Some(carried) = self.links.get(&link) else { return self.first.leave(Letter::Unknown(link)) };
         carried.tenancy.traffic.count(0);
         self.datagrams.flush(&mut self.sockets.writer(), self.vat.now(), link, is_urgent);
+        if let Mooring::Tcp(token) = carried.mooring {
+            self.sockets.tcp.flush(token);
+        }
     }
 
     fn maintain(&mut self, link: LinkId) {
@@ -181,6 +187,7 @@ impl Wires for Carrier {
         self.datagrams.send_as_sibling(&mut self.sockets.writer(), self.vat.now());
         self.leaving.extend(std::iter::from_fn(|| self.datagrams.next_changed()));
         self.leaving.extend(self.sockets.web.take_closed().filter_map(|token| self.by_websocket.get(&token)));
+        self.leaving.extend(self.sockets.tcp.take_troubled());
         // A link must not wait for threads that are all held up in methods.
         if !self.leaving.is_empty() && (!self.vat.has_results() || !self.env.pool.has_room()) {
             std::mem::take(&mut self.leaving).into_iter().for_each(|link| self.give_back(link));
@@ -196,8 +203,9 @@ impl Wires for Carrier {
         self.departed.pop()
     }
 
-    fn tick(&mut self, _: Instant, lag: Duration) {
+    fn tick(&mut self, instant: Instant, lag: Duration) {
         let now = self.vat.now();
+        self.sockets.tcp.tick(instant);
         self.datagrams.set_lag(lag);
         self.env.counters.ticks_behind.add((!lag.is_zero()).into());
         self.sockets.tidy(now);

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 use self::berths::Berths;
 use self::carrier::Carrier;
-pub(crate) use self::spreading::Spreading;
+pub(crate) use self::spreading::{Spreading, Transports};
 use crate::env::SystemEnv;
 use crate::port::Port;
 use crate::shard::Shard;
@@ -79,7 +79,7 @@ impl Crew {
             self.first.clone(),
             self.port.clone(),
             first.sibling(&self.key, rand::random()),
-            Berths::new(&env, self.first.clone(), self.port.clone(), web, poll.registry())?,
+            Berths::new(self.vat.clone(), &env, self.first.clone(), self.port.clone(), web, poll.registry())?,
         );
         let (count, vat) = (self.others().count(), self.vat.clone());
         let shard = Shard::new(vat.clone(), env.clone(), poll, Box::new(carrier))?;

@@ -7,13 +7,16 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use grano_transport::{Address, Socket as _, Transport};
 use grano_vat::{Env, LinkId, Time, WorkerId};
+use mio::Token;
 use tracing::debug;
 
 use super::balance::{Balance, FULL, Move, Reading};
 use super::lodgers::{HEAVY_LATELY, Lodgers};
 use super::{Crew, FIRST};
 use crate::desk::{Berth, Letter, SPAN, Tenancy, Traffic};
+use crate::network::Route;
 use crate::socket;
+use crate::tcp::TcpTransport;
 use crate::udp::UdpSockets;
 
 /// Each takes several system calls.
@@ -26,6 +29,32 @@ const LIGHT_LATELY: u64 = HEAVY_LATELY / 8;
 /// The pause after a worker or a socket could not be made.
 const RETRY: Duration = Duration::from_secs(1);
 
+/// What carries the first worker's links.
+pub(crate) struct Transports<'a> {
+    pub(crate) datagrams: &'a mut Transport,
+    pub(crate) sockets: &'a mut UdpSockets,
+    pub(crate) tcp: &'a mut TcpTransport,
+    pub(crate) routes: &'a HashMap<LinkId, Route>,
+}
+
+/// The one way by which a link gets through.
+enum Way {
+    Datagrams(Address),
+    /// With when its route next has something to do, such as trying datagrams again.
+    Stream(Token, Time),
+}
+
+impl Transports<'_> {
+    /// Only a link that has one may leave the first worker.
+    fn way(&self, link: LinkId) -> Option<Way> {
+        let route = self.routes.get(&link)?;
+        match self.datagrams.steady_address(link) {
+            Some(address) => route.streams.is_empty().then_some(Way::Datagrams(address)),
+            None => route.settled_stream().map(|(token, errand)| Way::Stream(token, errand)),
+        }
+    }
+}
+
 /// A link that has had traffic lately, or that another worker has.
 struct Place {
     worker: WorkerId,
@@ -34,11 +63,13 @@ struct Place {
     lately: u64,
     is_recalled: bool,
     has_socket: bool,
+    /// When it must visit the first worker.
+    errand: Time,
 }
 
 impl Place {
     fn new(worker: WorkerId, traffic: Traffic, lately: u64) -> Self {
-        Self { worker, traffic, lately, is_recalled: false, has_socket: false }
+        Self { worker, traffic, lately, is_recalled: false, has_socket: false, errand: Time::NEVER }
     }
 
     /// The kernel compares each datagram for the shared socket with every other socket at its port. A crowd has too
@@ -80,7 +111,7 @@ impl Spreading {
         }
     }
 
-    /// Counts a datagram that the first worker has taken or sent.
+    /// Counts a packet that the first worker has taken or sent.
     #[inline]
     pub(crate) fn count(&mut self, link: LinkId, bytes: usize) {
         if self.given.len() > 1 {
@@ -135,8 +166,7 @@ impl Spreading {
     /// Takes what the other workers have left. Returns the links that have come back.
     pub(crate) fn read_letters(
         &mut self,
-        datagrams: &mut Transport,
-        sockets: &mut UdpSockets,
+        Transports { datagrams, sockets, tcp, .. }: Transports<'_>,
         heard: &mut dyn FnMut(LinkId),
     ) -> Vec<LinkId> {
         let mut returned = Vec::new();
@@ -151,6 +181,7 @@ impl Spreading {
                             sockets.retire(socket);
                         }
                         Berth::Web(socket) => _ = sockets.web.adopt(socket),
+                        Berth::Tcp(stream) => tcp.adopt(stream),
                         Berth::Shared => {}
                     }
                     if let Some(worker) = self.lodgers.remove(link) {
@@ -181,7 +212,9 @@ impl Spreading {
         let place = self.places.get_mut(&link).expect("a link that moves has a place");
         let before = std::mem::replace(&mut place.worker, worker);
         place.is_recalled = false;
-        place.has_socket &= worker != FIRST;
+        if worker == FIRST {
+            (place.has_socket, place.errand) = (false, Time::NEVER);
+        }
         let (other, change) = if worker == FIRST { (before, -1) } else { (worker, 1) };
         self.count_given(other, change);
     }
@@ -193,23 +226,17 @@ impl Spreading {
         self.crew.first.pool.set_workers(1 + self.given.iter().filter(|&&links| links > 0).count());
     }
 
-    /// Call it each turn. Only a link that `may_move` leaves the first worker.
-    pub(crate) fn spread(
-        &mut self,
-        now: Time,
-        datagrams: &mut Transport,
-        sockets: &mut UdpSockets,
-        may_move: impl Fn(LinkId) -> bool,
-    ) {
+    /// Call it each turn.
+    pub(crate) fn spread(&mut self, now: Time, mut transports: Transports<'_>) {
         // They are read after the moves, and so by the links' new workers.
-        for (address, bytes) in datagrams.take_first_datagrams() {
+        for (address, bytes) in transports.datagrams.take_first_datagrams() {
             self.crew.first.desk.put(Letter::Datagram(address, bytes));
         }
         if self.given.len() > 1 && now >= self.last_review + SPAN {
-            let has_crowd =
-                datagrams.totals().connections + self.lodgers.len() > self.crew.vat.config().eager_links;
+            let has_crowd = transports.datagrams.totals().connections + self.lodgers.len()
+                > self.crew.vat.config().eager_links;
             self.review(now, has_crowd && !self.is_restless, |link| {
-                may_move(link) && datagrams.steady_address(link).is_some() && !datagrams.is_new(link)
+                transports.way(link).is_some() && !transports.datagrams.is_new(link)
             });
         }
         if self.plan.is_empty() && self.lodgers.arrivals.is_empty() || self.crew.vat.has_results() {
@@ -218,9 +245,7 @@ impl Spreading {
         for _ in 0..LODGERS_PER_TURN {
             let is_balanced = |link| self.places.get(&link).is_some_and(|it| it.worker != FIRST);
             let Some(link) = self.lodgers.next_arrival(is_balanced) else { break };
-            if may_move(link)
-                && let Err(error) = self.give(link, self.lodgers.emptiest(), true, datagrams, sockets)
-            {
+            if let Err(error) = self.give(link, self.lodgers.emptiest(), true, &mut transports) {
                 debug!(%error, "cannot start another worker");
                 self.lodgers.arrivals.clear();
             }
@@ -229,8 +254,8 @@ impl Spreading {
         let due: Vec<_> =
             plan.extract_if(.., |(link, _)| !self.is_away(*link)).take(MOVES_PER_TURN).collect();
         self.plan = plan;
-        for (link, worker) in due.into_iter().filter(|it| may_move(it.0)) {
-            if let Err(error) = self.give(link, worker, false, datagrams, sockets) {
+        for (link, worker) in due {
+            if let Err(error) = self.give(link, worker, false, &mut transports) {
                 debug!(%error, "cannot give a link to another worker");
                 (self.plan, self.last_review) = (Vec::new(), now + RETRY);
                 return;
@@ -243,38 +268,22 @@ impl Spreading {
         link: LinkId,
         worker: WorkerId,
         is_lodger: bool,
-        datagrams: &mut Transport,
-        sockets: &mut UdpSockets,
+        transports: &mut Transports<'_>,
     ) -> std::io::Result<()> {
-        // A link that this node has dialled is patient for the other end's sake.
-        let address = datagrams.steady_address(link).filter(|it| !is_lodger || it.local.is_some());
+        // A link that this node has dialled is patient for the other end's sake. No review would see to a stream's errand.
+        let may_lodge = |way: &Way| matches!(way, Way::Datagrams(Address { local: Some(_), .. }));
+        let way = transports.way(link).filter(|it| !is_lodger || may_lodge(it));
         let traffic = match is_lodger {
             true => Some(Traffic::default()),
             false => self.places.get(&link).map(|place| place.traffic.clone()),
         };
-        let Some((address, traffic)) = address.zip(traffic) else { return Ok(()) };
+        let Some((way, traffic)) = way.zip(traffic) else { return Ok(()) };
         while self.crew.others().count() < worker.0.into() {
-            self.crew.grow(datagrams, &sockets.web)?;
+            self.crew.grow(transports.datagrams, &transports.sockets.web)?;
         }
-        let berth = if datagrams.datagrams(link).is_relayed {
-            Berth::Shared
-        } else if address.is_websocket() {
-            let socket =
-                sockets.web.send_away(self.crew.vat.now(), address.remote, self.crew.env(worker).clone());
-            let Some(socket) = socket else { return Ok(()) };
-            Berth::Web(socket)
-        } else if let Some(place) = self.places.get_mut(&link).filter(|it| it.deserves_socket(&self.lodgers))
-            && !is_lodger
-            && self.spare_sockets > 0
-        {
-            let socket = sockets.dedicate(address)?;
-            self.spare_sockets -= 1;
-            place.has_socket = true;
-            Berth::Udp(socket)
-        } else {
-            Berth::Shared
-        };
-        debug!(address = %address.remote, worker = worker.0, "a link has gone to another worker");
+        let Some(berth) = self.berth(link, &way, worker, is_lodger, transports)? else { return Ok(()) };
+        let address = if let Way::Datagrams(address) = way { Some(address) } else { None };
+        debug!(address = ?address.map(|it| it.remote), worker = worker.0, "a link has gone to another worker");
         if is_lodger {
             self.places.remove(&link);
             self.lodgers.add(link, worker);
@@ -284,11 +293,41 @@ impl Spreading {
         }
         self.crew.first.counters.links_moved.add(1);
         self.crew.env(worker).leave(Letter::Carry(
-            datagrams.send_away(link),
+            transports.datagrams.send_away(link),
             berth,
             Tenancy { address, traffic, is_lodger },
         ));
         Ok(())
+    }
+
+    /// Takes out the socket that goes with a link, unless that has closed.
+    fn berth(
+        &mut self,
+        link: LinkId,
+        way: &Way,
+        worker: WorkerId,
+        is_lodger: bool,
+        Transports { datagrams, sockets, tcp, .. }: &mut Transports<'_>,
+    ) -> std::io::Result<Option<Berth>> {
+        let place = self.places.get_mut(&link).filter(|_| !is_lodger);
+        Ok(match (way, place) {
+            (&Way::Stream(token, errand), place) => place
+                .and_then(|place| tcp.send_away(token).map(Berth::Tcp).inspect(|_| place.errand = errand)),
+            _ if datagrams.datagrams(link).is_relayed => Some(Berth::Shared),
+            (Way::Datagrams(address), _) if address.is_websocket() => {
+                let worker = self.crew.env(worker).clone();
+                sockets.web.send_away(self.crew.vat.now(), address.remote, worker).map(Berth::Web)
+            }
+            (&Way::Datagrams(address), Some(place))
+                if place.deserves_socket(&self.lodgers) && self.spare_sockets > 0 =>
+            {
+                let socket = sockets.dedicate(address)?;
+                self.spare_sockets -= 1;
+                place.has_socket = true;
+                Some(Berth::Udp(socket))
+            }
+            _ => Some(Berth::Shared),
+        })
     }
 
     fn review(&mut self, now: Time, has_crowd: bool, is_steady: impl Fn(LinkId) -> bool) {
@@ -303,12 +342,13 @@ impl Spreading {
             .map(|(load, waits)| Reading { load, waits, links: Vec::new() })
             .collect();
         let may_give = self.is_restless || workers[0].load >= FULL;
-        // These come back to leave their sockets, and go again.
-        let mut undeserving = Vec::new();
+        // These come back, to leave their sockets or for an errand, and go again.
+        let mut visitors = Vec::new();
         self.places.retain(|&link, place| {
             place.lately = place.lately * 3 / 4 + place.traffic.take();
-            if place.has_socket && !place.is_recalled && !place.deserves_socket(&self.lodgers) {
-                undeserving.push(Move::Link { link, to: place.worker.0.into() });
+            let is_undeserving = place.has_socket && !place.deserves_socket(&self.lodgers);
+            if !place.is_recalled && (is_undeserving || now >= place.errand) {
+                visitors.push(Move::Link { link, to: place.worker.0.into() });
             }
             if has_crowd && place.worker == FIRST && place.lately < LIGHT_LATELY {
                 return false;
@@ -323,7 +363,7 @@ impl Spreading {
             if self.is_restless { at_random(&workers) } else { self.balance.review(workers, reviews) };
         let mut moved = HashSet::default();
         let mut plan = Vec::new();
-        for step in moves.into_iter().chain(undeserving) {
+        for step in moves.into_iter().chain(visitors) {
             match step {
                 Move::Link { link, to } if moved.insert(link) => {
                     self.recall(link);

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use grano_transport::KEY_LIFETIME;
 use grano_vat::{Cursor, LinkId, PublicKey, Transmit, Vat};
+use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
@@ -32,6 +33,8 @@ const HANDSHAKE_DEADLINE: Duration = Duration::from_secs(5);
 const CLOSE_DEADLINE: Duration = Duration::from_secs(2);
 /// What a connection may make us keep before it has a link.
 const MAX_HELLO: usize = 8 * 1024;
+/// What one read may take from a socket before the others get their turn.
+pub(super) const READ_SIZE: usize = 64 * 1024;
 /// The most that is taken from a link for one write.
 const WRITE_SIZE: usize = 32 * 1024;
 const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
@@ -46,7 +49,7 @@ pub(super) struct Context {
 }
 
 pub(super) struct Connection {
-    token: Token,
+    pub(super) token: Token,
     pub(super) address: SocketAddr,
     pub(super) dialled: bool,
     /// Whether it has ever carried a link.
@@ -61,8 +64,8 @@ pub(super) struct Connection {
     backlogged: bool,
     portion: Portion,
     flight: Flight,
-    /// The kernel has been retrying in vain for too long.
-    is_unheard: bool,
+    /// What was last reported of [`Self::is_unheard`].
+    was_unheard: bool,
 }
 
 enum Phase {
@@ -89,10 +92,9 @@ impl Connection {
         stream: Stream,
         dialled_for: Option<(LinkId, PublicKey)>,
     ) -> io::Result<Self> {
-        context.registry.register(&mut SourceFd(&stream.socket().as_raw_fd()), token, INTEREST)?;
         let portion = Portion::default();
         socket::limit_unsent(stream.socket(), portion.bytes())?;
-        Ok(Self {
+        let connection = Self {
             portion,
             token,
             address,
@@ -105,8 +107,18 @@ impl Connection {
             phase: dialled_for.map_or(Phase::Answering, |(link, remote)| Phase::Dialling(link, remote)),
             backlogged: true,
             flight: Flight::default(),
-            is_unheard: false,
-        })
+            was_unheard: false,
+        };
+        connection.register(context).map(|()| connection)
+    }
+
+    /// Has a worker watch its socket. That reports any input and room that it has now.
+    pub(super) fn register(&self, context: &Context) -> io::Result<()> {
+        context.registry.register(&mut SourceFd(&self.stream.socket().as_raw_fd()), self.token, INTEREST)
+    }
+
+    pub(super) fn deregister(&self, context: &Context) {
+        let _ = context.registry.deregister(&mut SourceFd(&self.stream.socket().as_raw_fd()));
     }
 
     pub(super) fn link(&self) -> Option<LinkId> {
@@ -140,16 +152,41 @@ impl Connection {
     }
 
     /// Whether it may have something to write though its link reports nothing new.
-    pub(super) fn wants_write(&self) -> bool {
+    fn wants_write(&self) -> bool {
         self.backlogged && !self.portion.is_leaving() || !matches!(self.phase, Phase::Open(..))
     }
 
-    pub(super) fn note_room(&mut self) -> io::Result<()> {
-        self.portion.has_left().map_or(Ok(()), |bytes| socket::limit_unsent(self.stream.socket(), bytes))
+    /// Handles an event of one that has opened. Returns the link that was heard, and the bytes that came.
+    pub(super) fn serve(
+        &mut self,
+        context: &Context,
+        event: &Event,
+        scratch: &mut [u8],
+    ) -> io::Result<Option<(LinkId, usize)>> {
+        if event.is_writable()
+            && let Some(bytes) = self.portion.has_left()
+        {
+            socket::limit_unsent(self.stream.socket(), bytes)?;
+        }
+        self.read_and_write(context, socket::has_hung_up(event), scratch)
     }
 
-    /// Reads once. Returns whether anything came.
-    pub(super) fn read(&mut self, context: &Context, hung_up: bool, scratch: &mut [u8]) -> io::Result<bool> {
+    /// Returns what [`Self::serve`] does.
+    pub(super) fn read_and_write(
+        &mut self,
+        context: &Context,
+        hung_up: bool,
+        scratch: &mut [u8],
+    ) -> io::Result<Option<(LinkId, usize)>> {
+        let length = self.read(context, hung_up, scratch)?;
+        if self.wants_write() {
+            self.write(context)?;
+        }
+        Ok(self.link().filter(|_| length > 0).map(|link| (link, length)))
+    }
+
+    /// Reads once. Returns the bytes that came.
+    fn read(&mut self, context: &Context, hung_up: bool, scratch: &mut [u8]) -> io::Result<usize> {
         let Self { stream, phase, address, .. } = self;
         let mut reply = None;
         let length = stream.read(scratch, &context.counters, |remote, record| {
@@ -182,7 +219,7 @@ impl Connection {
         if length == scratch.len() || (hung_up && length > 0) {
             self.requeue(context)?;
         }
-        Ok(length > 0)
+        Ok(length)
     }
 
     /// Reports the socket again if it is still ready, behind the others that are.
@@ -196,7 +233,7 @@ impl Connection {
     }
 
     /// Writes what is queued, and then more for as long as the socket has room.
-    pub(super) fn write(&mut self, context: &Context) -> io::Result<()> {
+    fn write(&mut self, context: &Context) -> io::Result<()> {
         self.portion.limit(self.flight.largest_portion());
         let (mut written, mut has_more, portion) = (0, true, self.portion.bytes());
         loop {
@@ -264,11 +301,17 @@ impl Connection {
         if self.flight.tick(self.stream.socket(), now) { self.flush(context) } else { Ok(()) }
     }
 
-    /// Whether a dialled connection has gone unacknowledged for `patience`, each time that the answer changes.
-    pub(super) fn check_if_unheard(&mut self, now: Instant, patience: Duration) -> Option<bool> {
-        let is_unheard =
-            self.dialled && self.flight.retrying_since.is_some_and(|since| now >= since + patience);
-        (std::mem::replace(&mut self.is_unheard, is_unheard) != is_unheard).then_some(is_unheard)
+    /// Whether it was dialled, and has long gone unacknowledged. After an outage the kernel's own back-off could outlast
+    /// the lease, so a new connection is then tried too.
+    pub(super) fn is_unheard(&self, context: &Context, now: Instant) -> bool {
+        let patience = context.vat.config().lease / 4;
+        self.dialled && self.flight.retrying_since.is_some_and(|since| now >= since + patience)
+    }
+
+    /// The same, each time that the answer changes.
+    pub(super) fn check_if_unheard(&mut self, context: &Context, now: Instant) -> Option<bool> {
+        let is_unheard = self.is_unheard(context, now);
+        (std::mem::replace(&mut self.was_unheard, is_unheard) != is_unheard).then_some(is_unheard)
     }
 
     /// Whether it has taken too long to open or to close.

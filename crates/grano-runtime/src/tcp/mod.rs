@@ -10,8 +10,10 @@ mod randomness;
 mod stream;
 mod tls;
 mod transport;
+mod travel;
 mod vigil;
 
 pub use self::identify::Identifier;
 pub(crate) use self::transport::{Change, TcpTransport};
+pub(crate) use self::travel::{LentStreams, Travelling};
 pub use self::vigil::{Vigil, VigilOutcome};

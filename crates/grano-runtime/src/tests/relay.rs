@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional_with_sizes};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::watch;
 
@@ -33,6 +33,8 @@ pub struct Relay {
     pub hints: Vec<String>,
     fault: Arc<watch::Sender<Fault>>,
     pub datagrams: Arc<Mutex<Datagrams>>,
+    /// The most that it passes on at once over TCP. Set it before it forwards.
+    pub piece: usize,
 }
 
 pub async fn any_udp() -> UdpSocket {
@@ -46,13 +48,19 @@ impl Relay {
             let address = listener.local_addr().unwrap();
             let Ok(socket) = UdpSocket::bind(address).await else { continue };
             let (sockets, fault) = (Some((listener, socket)).into(), watch::Sender::new(Fault::Reset).into());
-            return Self { sockets, hints: vec![address.to_string()], fault, datagrams: Arc::default() };
+            return Self {
+                sockets,
+                hints: vec![address.to_string()],
+                fault,
+                datagrams: Arc::default(),
+                piece: 8 << 10,
+            };
         }
     }
 
     pub fn forward_to(&self, target: SocketAddr) {
         let (listener, socket) = self.sockets.lock().unwrap().take().unwrap();
-        tokio::spawn(forward_streams(listener, target, self.fault.clone()));
+        tokio::spawn(forward_streams(listener, target, self.piece, self.fault.clone()));
         tokio::spawn(forward_datagrams(socket, target, self.datagrams.clone()));
     }
 
@@ -80,7 +88,12 @@ impl Relay {
     }
 }
 
-async fn forward_streams(listener: TcpListener, target: SocketAddr, fault: Arc<watch::Sender<Fault>>) {
+async fn forward_streams(
+    listener: TcpListener,
+    target: SocketAddr,
+    piece: usize,
+    fault: Arc<watch::Sender<Fault>>,
+) {
     loop {
         let (mut near, _) = listener.accept().await.unwrap();
         if matches!(*fault.borrow(), Fault::Refuse) {
@@ -90,7 +103,7 @@ async fn forward_streams(listener: TcpListener, target: SocketAddr, fault: Arc<w
         tokio::spawn(async move {
             let Ok(mut far) = TcpStream::connect(target).await else { return };
             tokio::select! {
-                _ = copy_bidirectional(&mut near, &mut far) => return,
+                _ = copy_bidirectional_with_sizes(&mut near, &mut far, piece, piece) => return,
                 _ = fault.changed() => {}
             }
             if matches!(*fault.borrow(), Fault::Stall) {
