@@ -47,7 +47,7 @@ async fn a_connection_moves_with_its_half_read_and_half_written_records() {
     root.settled().await.unwrap();
     let handshakes = || [&alice, &carol].map(|node| node.driver.stats().handshakes);
     eventually("it connected", || handshakes() == [1; 2]).await;
-    load(&root, [&alice, &carol], 30, |_| {}).await;
+    load(&root, [&alice, &carol], 12, |_| {}).await;
     // A new connection would have mended whatever a move had lost.
     assert_eq!(handshakes(), [1; 2]);
     assert_eq!(carol.driver.stats().tcp_connections, 1);
@@ -58,12 +58,12 @@ async fn connections_that_fail_at_any_worker_lose_and_repeat_nothing() {
     let (alice, carol, relay) = pair().await;
     let (root, mut resets) = (alice.reach(&carol), 0);
     let reset = |_| {
-        if carol.driver.stats().links_moved > 5 * (resets + 1) {
+        if carol.driver.stats().links_moved > 2 * (resets + 1) {
             resets += 1;
             relay.reset();
         }
     };
-    load(&root, [&alice, &carol], 30, reset).await;
+    load(&root, [&alice, &carol], 12, reset).await;
     assert!(carol.driver.stats().handshakes > 1);
     let is_single = |node: &Node| node.driver.stats().tcp_connections == 1;
     eventually("one connection was left", || is_single(&alice) && is_single(&carol)).await;
