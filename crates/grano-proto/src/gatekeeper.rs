@@ -76,6 +76,7 @@ pub struct Outward<G> {
     pub is_echo: bool,
     /// An expiry among them is on this node's clock.
     pub limits: Box<[Limit]>,
+    pub token: u64,
 }
 
 /// A change as it reaches the host.

@@ -66,6 +66,7 @@ fn the_examples_are_what_a_node_writes() {
             note: None,
             is_echo: false,
             limits: Default::default(),
+            token: 0,
         },
     });
     let gift = encode(&Descriptor::ThirdPartyHosted {

@@ -214,6 +214,7 @@ impl Mallory {
             note: self.note(rng),
             is_echo: rng.bool(),
             limits: Default::default(),
+            token: 0,
         }
     }
 

@@ -103,7 +103,7 @@ pub fn put_gate_on(holder: &Arc<Peer>, cap: &Cap, name: GateName) -> Cap {
     let (gates, note) = (vec![(name, Gate::new(GateSpec::default()))], Some(Note::default()));
     holder.take_import(
         cap.end(),
-        Some(Change::Out(Outward { gates, note, is_echo: false, limits: Box::default() })),
+        Some(Change::Out(Outward { gates, note, is_echo: false, limits: Box::default(), token: 0 })),
         Vec::new(),
     )
 }

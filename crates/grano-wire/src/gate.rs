@@ -176,6 +176,8 @@ pub enum Crossing<'a> {
         /// A run of [`Limit`](crate::Limit)s, which it gains too.
         #[serde(borrow)]
         limits: Bytes<'a>,
+        /// A secret of the giver's, by which the host tells her claims from others'. It is zero if she makes none.
+        token: u64,
     },
     /// It has come back, and loses what the giver's own last crossing added.
     Back,

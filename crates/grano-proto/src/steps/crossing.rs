@@ -60,7 +60,7 @@ impl<H: Host> Link<H> {
         change: Option<&Change<H::Gate>>,
         run: &'a mut Vec<u8>,
     ) -> Crossing<'a> {
-        let Outward { gates, note, is_echo, limits } = match change {
+        let Outward { gates, note, is_echo, limits, token } = match change {
             None => return Crossing::None,
             Some(Change::Back) => return Crossing::Back,
             Some(Change::Out(outward)) => outward,
@@ -69,7 +69,13 @@ impl<H: Host> Link<H> {
         let named = run.len();
         limits.iter().for_each(|&limit| put(&self.as_theirs(limit), run));
         let (gates, limits) = run.split_at(named);
-        Crossing::Out { gates: gates.into(), note: note.clone(), is_echo: *is_echo, limits: limits.into() }
+        Crossing::Out {
+            gates: gates.into(),
+            note: note.clone(),
+            is_echo: *is_echo,
+            limits: limits.into(),
+            token: *token,
+        }
     }
 
     /// An expiry goes by the least that the host's clock can show now, so no delay on its way can put it off.
@@ -118,11 +124,12 @@ impl<H: Host> Link<H> {
             Crossing::Out { note: Some(note), .. } if note.gate_bytes() > MAX_NOTED_BYTES => {
                 return Err(Error::refused("a hand-off's note is too long"));
             }
-            Crossing::Out { gates, note, is_echo, limits } => Change::Out(Outward {
+            Crossing::Out { gates, note, is_echo, limits, token } => Change::Out(Outward {
                 limits: read_limits(limits)?,
                 gates: self.read_gates(*self.names.key(remote), gates)?,
                 note,
                 is_echo,
+                token,
             }),
         };
         let giver = *self.names.key(remote);

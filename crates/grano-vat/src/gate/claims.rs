@@ -9,15 +9,36 @@ use std::sync::Arc;
 use grano_proto::rules::Rule;
 use grano_wire::Result;
 
-use super::model::{Gate, Gates};
+use super::Route;
+use super::model::{Gate, Gates, Row};
 
-/// Whether a gate is in a set on its maker's word. The better of two is the greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Whether a gate is in a set on its maker's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proof {
     /// It only restricts.
-    Claimed,
+    Claimed(Route),
     /// It may entitle too.
     Proven,
+}
+
+impl Proof {
+    /// A claim that no other node has made.
+    pub const CLAIMED: Proof = Proof::Claimed(Route::NONE);
+
+    /// Present in a claim.
+    pub(crate) fn route(self) -> Option<Route> {
+        if let Proof::Claimed(route) = self { Some(route) } else { None }
+    }
+
+    /// Itself if it is a claim, and otherwise one.
+    fn as_claim(self) -> Proof {
+        Proof::Claimed(self.route().unwrap_or_default())
+    }
+
+    /// Each has another, since no route is 2.
+    pub(super) fn number(self) -> u64 {
+        self.route().map_or(2, |route| route.0)
+    }
 }
 
 /// The gates of a set that are not merely claimed. Whatever says who a caller is, or what is hers, reads only these.
@@ -42,7 +63,7 @@ impl<'a> Proven<'a> {
         if !self.0.has_claim() {
             return true;
         }
-        let claimed = self.0.rows().filter(|row| row.proof == Proof::Claimed).map(|row| &row.gate);
+        let claimed = self.0.rows().filter(|row| row.proof != Proof::Proven).map(|row| &row.gate);
         let mut claimed: BTreeSet<_> = claimed.flat_map(|gate| gate.grants()).collect();
         if self.iter().any(|gate| gate.is_held() && gate.grants().any(|id| !claimed.contains(&id))) {
             return true;
@@ -64,8 +85,8 @@ impl Gate {
     /// What its row says, if it is added with `proof`.
     pub(super) fn proof_in_a_set(&self, proof: Proof) -> Proof {
         match self.held_as() {
-            Some(name) if name.id.is_stand_in() => Proof::Claimed,
-            None if self.is_stand_in => Proof::Claimed,
+            Some(name) if name.id.is_stand_in() => proof.as_claim(),
+            None if self.is_stand_in => proof.as_claim(),
             // It entitles to nothing, so sets that differ only here are one.
             None if self.spec.tag == 0 => Proof::Proven,
             _ => proof,
@@ -86,14 +107,19 @@ impl Gates {
 
     /// The same gates, none of which is [proven](Self::proven).
     pub fn claimed(&self) -> Gates {
-        self.with_proofs(|_| Proof::Claimed)
+        self.with_proofs(|row| row.proof.as_claim())
+    }
+
+    /// The same, all by this route.
+    pub fn claimed_by(&self, route: Route) -> Gates {
+        self.with_proofs(|_| Proof::Claimed(route))
     }
 
     /// This set, and `gate` with its ancestors. Those of a claimed gate are claimed too.
     pub fn with_as(&self, gate: &Arc<Gate>, proof: Proof) -> Result<Gates> {
         match proof {
             Proof::Proven => self.with(gate),
-            Proof::Claimed => self.union(&gate.spec.parents.claimed().add(gate, proof)?),
+            Proof::Claimed(route) => self.union(&gate.spec.parents.claimed_by(route).add(gate, proof)?),
         }
     }
 
@@ -103,11 +129,12 @@ impl Gates {
     pub fn outline(&self) -> Vec<(&Arc<Gate>, Proof)> {
         let (mut ancestors, mut found) = (BTreeMap::new(), Vec::new());
         for row in self.rows() {
-            if ancestors.get(&row.gate.serial).is_none_or(|&known| known < row.proof) {
+            let is_proven = row.proof == Proof::Proven;
+            if ancestors.get(&row.gate.serial).is_none_or(|&was_proven: &bool| is_proven && !was_proven) {
                 for parent in row.gate.spec.parents.rows() {
-                    let brought = parent.gate.proof_in_a_set(parent.proof.min(row.proof));
-                    let known = ancestors.entry(parent.gate.serial).or_insert(brought);
-                    *known = brought.max(*known);
+                    let brought =
+                        parent.gate.proof_in_a_set(if is_proven { parent.proof } else { row.proof });
+                    *ancestors.entry(parent.gate.serial).or_default() |= brought == Proof::Proven;
                 }
                 found.push((&row.gate, row.proof));
             }
@@ -123,17 +150,22 @@ impl Gates {
         if has_claim { part.proven_as_in(&[self]) } else { part }
     }
 
-    /// The same gates, each with the best proof that it has in any of `sets`.
+    /// The same gates, each with the best proof that it has in any of `sets`. Of two claims, the first counts.
     pub(super) fn proven_as_in(self, sets: &[&Gates]) -> Gates {
-        let proven: BTreeSet<_> =
-            sets.iter().flat_map(|set| set.proven().iter()).map(|it| it.serial).collect();
-        let proof = |gate: &Gate| if proven.contains(&gate.serial) { Proof::Proven } else { Proof::Claimed };
-        if self.rows().all(|row| row.proof == proof(&row.gate)) { self } else { self.with_proofs(proof) }
+        let mut best = BTreeMap::new();
+        for row in sets.iter().flat_map(|set| set.rows()) {
+            let known = best.entry(row.gate.serial).or_insert(row.proof);
+            if row.proof == Proof::Proven {
+                *known = Proof::Proven;
+            }
+        }
+        let proof = |row: &Row| best.get(&row.gate.serial).copied().unwrap_or(Proof::CLAIMED);
+        if self.rows().all(|row| row.proof == proof(row)) { self } else { self.with_proofs(proof) }
     }
 
-    fn with_proofs(&self, proof: impl Fn(&Gate) -> Proof) -> Gates {
-        let mut oldest_first = Vec::from_iter(self.iter()).into_iter().rev();
-        let set = oldest_first.try_fold(Gates::default(), |set, gate| set.add(gate, proof(gate)));
+    fn with_proofs(&self, proof: impl Fn(&Row) -> Proof) -> Gates {
+        let mut oldest_first = Vec::from_iter(self.rows()).into_iter().rev();
+        let set = oldest_first.try_fold(Gates::default(), |set, row| set.add(&row.gate, proof(row)));
         set.expect("it is no larger than before")
     }
 }

@@ -28,7 +28,7 @@ impl Row {
             has_membrane: *is_membrane || rest.has_membrane(),
             has_tag: *tag != 0 || above.is_some_and(|row| row.has_tag),
             proof,
-            has_claim: proof == Proof::Claimed || rest.has_claim(),
+            has_claim: proof != Proof::Proven || rest.has_claim(),
             held: above.map_or(0, |row| row.held) + u8::from(gate.is_held()),
             roles: above.map_or(0, |row| row.roles) + u8::from(gate.role().is_some()),
             expires: Expiry::at(Time::NEVER),
@@ -101,7 +101,7 @@ impl Row {
 impl Drop for Row {
     fn drop(&mut self) {
         // Another row may have taken its place already.
-        let (mut rows, place) = (self.gate.rows.lock(), (self.rest.serial(), self.proof));
+        let (mut rows, place) = (self.gate.rows.lock(), (self.rest.serial(), self.proof.number()));
         if rows.get(&place).is_some_and(|row| row.strong_count() == 0) {
             rows.remove(&place);
         }

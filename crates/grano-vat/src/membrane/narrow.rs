@@ -87,7 +87,7 @@ impl Cap {
                 mark("an import was narrowed");
                 let guards = remote.inherited().map(|it| remote.session.vat.name_all(&it.guard.gates));
                 let limits = merge(limits.iter())?;
-                let outward = Outward { gates: Vec::new(), note: None, is_echo: false, limits };
+                let outward = Outward { gates: Vec::new(), note: None, is_echo: false, limits, token: 0 };
                 Ok(Offer::of(self, Gates::default(), outward, guards.unwrap_or_default()))
             }
             Kind::Promise(promise)

@@ -17,7 +17,7 @@ use grano_wire::{
 use crate::call::{Awaits, Promise};
 use crate::cap::{Cap, Kind, Object, Remote};
 use crate::gate::holding::is_answered;
-use crate::gate::{Gate, Gates, Proof};
+use crate::gate::{Gate, Gates, Proof, Route};
 use crate::membrane::Membrane;
 use crate::turn::Caller;
 
@@ -155,7 +155,7 @@ fn name_of(gate: &Arc<Gate>) -> Option<GateName> {
 /// In a note's guard, this stands for the role that its hints name. Only the note's own writer reads it.
 const ROLE: GateName = GateName { maker: PublicKey([0; 32]), id: GateId(0) };
 
-/// In a note's guard, this comes before the gates that are only claimed.
+/// In a note's guard, this comes before the gates that are only claimed. Its hints are their route.
 const CLAIMED: GateName = GateName { id: GateId(1), ..ROLE };
 
 /// A note's guard, as a run of the gates that have names, the proof of each, and its roles.
@@ -164,7 +164,7 @@ fn split_guard(guard: &[u8]) -> Result<(Vec<u8>, Vec<Proof>, Vec<Limit>)> {
     for gate in each::<NamedGate<'_>>(guard) {
         match gate? {
             NamedGate { name: ROLE, hints } => roles.push(Limit::Role(Role::named(hints)?)),
-            NamedGate { name: CLAIMED, .. } => next = Proof::Claimed,
+            NamedGate { name: CLAIMED, hints } => next = Proof::Claimed(Route(hints.parse().unwrap_or(0))),
             gate => {
                 put(&gate, &mut named);
                 proofs.push(next);
@@ -208,13 +208,14 @@ impl Membrane {
         let vat = &self.peer.vat;
         let run = |gates: Vec<_>| if gates.is_empty() { Vec::new() } else { vat.lock().note_guards(&gates) };
         let roles = guard.roles().map(|role| NamedGate { name: ROLE, hints: role.as_str() });
-        let outline = guard.outline();
-        let [mut guard, claimed] = [Proof::Proven, Proof::Claimed].map(|wanted| {
-            let gates = outline.iter().filter(|(gate, proof)| *proof == wanted && gate.role().is_none());
+        let (outline, route) = (guard.outline(), guard.route());
+        let [mut guard, claimed] = [true, false].map(|is_proven| {
+            let gates = outline.iter().filter(|(_, proof)| (*proof == Proof::Proven) == is_proven);
+            let gates = gates.filter(|(gate, _)| gate.role().is_none());
             run(gates.map(|&(gate, _)| (vat.name(gate), gate.clone())).collect())
         });
         if !claimed.is_empty() && Rule::NotesKeepClaims.holds() {
-            put(&NamedGate { name: CLAIMED, hints: "" }, &mut guard);
+            put(&NamedGate { name: CLAIMED, hints: &route.0.to_string() }, &mut guard);
         }
         guard.extend(claimed);
         roles.for_each(|role| put(&role, &mut guard));

@@ -231,8 +231,13 @@ fn an_echo_gains_no_gate_at_its_own_host_unless_that_is_a_relay() {
             node.peers[0].set_relay();
         }
         let ((mut stranger, held), gates) = (meet(&node, 0), named(&[gate_of(0, 1)]));
-        let echo =
-            Crossing::Out { gates: gates[..].into(), note: None, is_echo: true, limits: Default::default() };
+        let echo = Crossing::Out {
+            gates: gates[..].into(),
+            note: None,
+            is_echo: true,
+            limits: Default::default(),
+            token: 0,
+        };
         assert_eq!(pass(&node, &mut stranger, held, held.home(echo)).is_pending(), is_relay);
     }
 }

@@ -472,7 +472,13 @@ impl Play<'_> {
         let gates: Vec<_> = [gates.0].into_iter().chain(gates.1).map(|gate| self.gate(gate)).collect();
         // Now and then there are none, or too many.
         *run = named(&gates).repeat(if copies < 232 { 1 } else { usize::from(copies - 232) });
-        Crossing::Out { gates: run[..].into(), note: self.note(note), is_echo, limits: Default::default() }
+        Crossing::Out {
+            gates: run[..].into(),
+            note: self.note(note),
+            is_echo,
+            limits: Default::default(),
+            token: 0,
+        }
     }
 
     fn certificate<'a>(&self, gift: &Gift, recipient: u32, gates: &'a mut Vec<u8>) -> Certificate<'a> {

@@ -7,7 +7,8 @@
 //! | Zeros in the place of the first D | through none of its own |
 //!
 //! A caller chooses only what follows her owner, and can take no grant out of it. Another node can add the grants that it
-//! has learnt of, so an owner that rests on such a claim alone comes after [`CLAIMED`].
+//! has learnt of. So a key whose owners rest on such a claim alone starts with a *mark*: [`CLAIMED`], and the
+//! [route](grano_vat::Route) of that claim as its list.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +19,7 @@ use crate::GrantId;
 
 const DIGITS: usize = 32;
 const NO_GRANT: u128 = 0;
-const CLAIMED: &str = "ffffffffffffffffffffffffffffffff/";
+const CLAIMED: u128 = u128::MAX;
 /// A longer list is replaced by its hash.
 const LONGEST_LIST: usize = 16;
 /// No more of a key's owners are looked at.
@@ -51,11 +52,7 @@ impl Owner {
         if shares.len() <= LONGEST_LIST {
             return Owner { grant, list: Vec::from_iter(shares) };
         }
-        let hash = blake3::hash(&Vec::from_iter(shares.into_iter().flat_map(u128::to_be_bytes)));
-        Owner {
-            grant,
-            list: vec![u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("it is longer"))],
-        }
+        Owner { grant, list: vec![hash_of(shares)] }
     }
 
     fn listed(&self) -> String {
@@ -65,6 +62,11 @@ impl Owner {
     fn front(&self) -> String {
         format!("{:0DIGITS$x}{}/", self.grant, self.listed())
     }
+}
+
+fn hash_of(ids: impl IntoIterator<Item = u128>) -> u128 {
+    let hash = blake3::hash(&Vec::from_iter(ids.into_iter().flat_map(u128::to_be_bytes)));
+    u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("it is longer"))
 }
 
 impl CallKey {
@@ -81,25 +83,33 @@ impl CallKey {
 
     /// Whether its owner rests on another node's claim.
     pub(crate) fn is_claimed(&self) -> bool {
-        self.0.starts_with(CLAIMED)
+        self.marked().is_some()
+    }
+
+    /// The route in its mark, and the rest.
+    fn marked(&self) -> Option<(u128, &str)> {
+        let mut rest = self.as_str();
+        match Owner::take(&mut rest)? {
+            Owner { grant: CLAIMED, list } if list.len() == 1 => Some((list[0], rest)),
+            _ => None,
+        }
     }
 
     fn unclaimed(&self) -> Self {
-        Self::new(self.0.strip_prefix(CLAIMED).unwrap_or(&self.0))
+        Self::new(self.marked().map_or(self.as_str(), |(_, rest)| rest))
     }
 
-    /// What it is filed under if it came the same way while a folder was on another node. Such a receipt may as well be
-    /// a stranger's.
-    pub(crate) fn other_receipt_name(&self) -> Option<String> {
-        Owner::take(&mut self.as_str())?;
-        let other = if self.is_claimed() { self.unclaimed() } else { Self(format!("{CLAIMED}{self}")) };
-        Some(other.receipt_name())
+    /// What it would be filed under with no claim, if it has an owner. A folder's move can change its mark, but not this.
+    pub(crate) fn unclaimed_receipt_name(&self) -> Option<String> {
+        Owner::take(&mut self.as_str()).map(|_| self.unclaimed().receipt_name())
     }
 
     /// What its receipt is filed under. Which of a guest's grants the host sees last depends on where the folders are.
     pub(crate) fn receipt_name(&self) -> String {
         let (owners, rest) = self.parts();
-        let name = |it: &Owner| if it.list.is_empty() { it.front() } else { it.listed() + "/" };
+        let name = |it: &Owner| {
+            if it.list.is_empty() || it.grant == CLAIMED { it.front() } else { it.listed() + "/" }
+        };
         format!("{}:{rest}", String::from_iter(owners.iter().map(name)))
     }
 
@@ -107,7 +117,7 @@ impl CallKey {
     pub(crate) fn spellings(text: &[u8]) -> Option<[String; 2]> {
         let is_owned = matches!(text.get(DIGITS), Some(b'+' | b'/'));
         let key = Self::new(str::from_utf8(is_owned.then_some(text)?).ok()?);
-        if let Some(rest) = key.0.strip_prefix(CLAIMED).filter(|rest| !rest.starts_with(CLAIMED)) {
+        if let Some((_, rest)) = key.marked().filter(|_| !key.unclaimed().is_claimed()) {
             return Self::spellings(rest.as_bytes()).or_else(|| Some([rest.into(), rest.into()]));
         }
         let (owners, rest) = key.parts();
@@ -149,10 +159,15 @@ impl CallKey {
     /// For an argument of the running method. An empty key stays empty, to be refused.
     pub(super) fn with_owner(self) -> Self {
         let gates = turn::gates();
-        if self.0.is_empty() || gates.proven().answer_for_all() {
-            return self.owned_by(&gates);
-        }
-        Self(format!("{CLAIMED}{}", self.unclaimed().owned_by(&gates)))
+        let own = gates.telling_route().filter(|_| !self.0.is_empty()).map(|route| u128::from(route.0));
+        let route = match (self.marked().map(|(route, _)| route), own) {
+            (None, None) => return self.owned_by(&gates),
+            (None, Some(route)) => route,
+            (Some(earlier), _) if own.map_or_else(turn::is_from_own_peer, |it| it == earlier) => earlier,
+            // A facet's callers stay apart, and nobody gets another's mark by spelling it.
+            (Some(earlier), _) => hash_of([earlier].into_iter().chain(own)),
+        };
+        Self(Owner { grant: CLAIMED, list: vec![route] }.front() + &self.unclaimed().owned_by(&gates).0)
     }
 
     /// The order of the gates, and so [`grant`](crate::grant), depends on which tenants share a node. Their set does not.

@@ -124,6 +124,14 @@ pub struct Facet(Ref<Page>);
 
 #[grano::object]
 impl Facet {
+    pub fn forward_once(&self, key: CallKey, line: String) -> Forward<usize> {
+        self.0.forward().add_once(key, line)
+    }
+
+    pub fn call_once(&self, key: CallKey, line: String) -> Reply<usize> {
+        Reply::later(self.0.add_once(key, line))
+    }
+
     pub fn unshare(&self, grant: GrantId) -> Forward<bool> {
         self.0.forward().unshare(grant)
     }

@@ -114,7 +114,7 @@ impl SavedAccess {
         for login in gates.iter().filter(|gate| gate.is_login()) {
             let is_proven = gates.proven().iter().any(|it| Arc::ptr_eq(it, login));
             let key = term.gates.grant_of(login.original()).ok_or_else(elsewhere)?;
-            self.add_local(key, if is_proven { Proof::Proven } else { Proof::Claimed });
+            self.add_local(key, if is_proven { Proof::Proven } else { Proof::CLAIMED });
         }
         Ok(self)
     }

@@ -77,7 +77,8 @@ impl Tenant {
         }
         gates.login_failure(term.core.now()).map_or(Ok(()), Err)?;
         let through = serving::grant_among(gates.proven(), self.key).map(|id| id.gate_tag());
-        let (mut access, mut others) = (SavedAccess { through, ..SavedAccess::default() }, Vec::new());
+        let (mut access, mut others) =
+            (SavedAccess { through, route: gates.route().0, ..SavedAccess::default() }, Vec::new());
         for (gate, proof) in gates.outline().into_iter().filter(|(gate, _)| gate.limit().is_none()) {
             let gate = gate.original();
             if gate.held_as().is_some() {

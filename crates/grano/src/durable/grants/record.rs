@@ -87,6 +87,9 @@ pub(in crate::durable) struct GrantRecord {
     /// What its revocation leaves, if it was saved through logins.
     #[serde(deserialize_with = "absent_in_old_records")]
     pub bars: Vec<Bar>,
+    /// See [`SavedAccess::route`].
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub route: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,7 +116,7 @@ impl GrantRecord {
         host: PublicKey,
         access: SavedAccess,
     ) -> Self {
-        let SavedAccess { parents, limits, expiry, proven, through: _ } = access;
+        let SavedAccess { parents, limits, expiry, proven, route, through: _ } = access;
         let claimed = parents.keys().filter(|it| !proven.contains(it)).collect();
         let (own, foreign): (Vec<_>, Vec<_>) = parents.local.into_iter().partition(|it| it.host == host);
         Self {
@@ -135,6 +138,7 @@ impl GrantRecord {
             claimed: Some(claimed),
             expiry_id: expiry,
             bars: Vec::new(),
+            route,
         }
     }
 
@@ -159,7 +163,7 @@ impl GrantRecord {
             None => parents.keys().collect(),
         };
         let limits = self.limits.clone().unwrap_or_default();
-        SavedAccess { parents, through, limits, expiry: self.expiry_id, proven }
+        SavedAccess { parents, through, limits, expiry: self.expiry_id, proven, route: self.route }
     }
 
     pub fn expiry(&self) -> Option<SystemTime> {

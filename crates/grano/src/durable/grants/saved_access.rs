@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use grano_vat::{Gates, LastingExpiry, Limit, Proof, PublicKey, Result, Vat};
+use grano_vat::{Gates, LastingExpiry, Limit, PublicKey, Result, Route, Vat};
 use serde::{Deserialize, Serialize};
 
 use super::open::unknown;
@@ -21,6 +21,8 @@ pub(in crate::durable) struct SavedAccess {
     pub expiry: u64,
     /// Any other parent is only claimed.
     pub proven: Vec<GrantKey>,
+    /// The [`Route`] of those claims.
+    pub route: u64,
 }
 
 /// What records had of that up to format 7, with the limits in a place of their own.
@@ -64,10 +66,6 @@ impl SavedAccess {
         self.parents.is_empty() && self.limits.until.is_none()
     }
 
-    pub(super) fn proof_of(&self, parent: GrantKey) -> Proof {
-        if self.proven.contains(&parent) { Proof::Proven } else { Proof::Claimed }
-    }
-
     /// The parents that may entitle.
     pub(super) fn proven_parents(&self) -> Parents {
         let mut parents = self.parents.clone();
@@ -100,10 +98,10 @@ impl SavedAccess {
         parents.sort_by_cached_key(|(_, gates)| through(gates).is_some());
         let mut all = Gates::default();
         for (key, gates) in &parents {
-            all = all.union(&if self.proof_of(*key) == Proof::Proven {
+            all = all.union(&if self.proven.contains(key) {
                 gates.clone()
             } else {
-                gates.claimed()
+                gates.claimed_by(Route(self.route))
             })?;
         }
         if let Some(gate) = through(&all) {
@@ -128,9 +126,10 @@ mod tests {
     #[test]
     fn a_record_gives_back_the_whole_access_and_one_of_format_7_proves_no_parent() -> Result<()> {
         let limits = SavedLimits { roles: Vec::new(), until: Some(5) };
-        let whole = SavedAccess { through: Some(3), limits, expiry: 6, ..SavedAccess::of_grant(PARENT) };
+        let whole =
+            SavedAccess { through: Some(3), limits, expiry: 6, route: 7, ..SavedAccess::of_grant(PARENT) };
         assert!(SavedAccess::from_end_of_record(&to_bytes(&whole))? == whole);
-        let old = SavedAccess { expiry: 0, proven: Vec::new(), ..whole.clone() };
+        let old = SavedAccess { expiry: 0, route: 0, proven: Vec::new(), ..whole.clone() };
         assert!(
             SavedAccess::from_end_of_record(&to_bytes(&(&whole.parents, whole.through, &whole.limits)))?
                 == old
@@ -140,7 +139,7 @@ mod tests {
         let (object, stamp) = (ObjectName::new("Page", "plan")?, from_bytes(&[0])?);
         let record = GrantRecord { hidden, ..GrantRecord::new([0; 16], object, stamp, HOST, whole.clone()) };
         let (bytes, added) =
-            (to_bytes(&record), to_bytes(&(&record.claimed, record.expiry_id, &record.bars)));
+            (to_bytes(&record), to_bytes(&(&record.claimed, record.expiry_id, &record.bars, record.route)));
         assert!(from_bytes::<GrantRecord>(&bytes)?.access(HOST) == whole);
         assert!(from_bytes::<GrantRecord>(&bytes[..bytes.len() - added.len()])?.access(HOST) == old);
         Ok(())
