@@ -40,6 +40,6 @@ The simulator has no ledger. So `access/impostors.rs` plays the same game with r
 ## What remains
 
 A key keeps its usual owner if the claims came with a proven share of the node that made them, since nobody else has that share. So two holders of the very same ticket of another node's, one of whom has been called by the other's guest, can meet in that guest's keys.
-Keys that rest on a claim alone are apart from proven ones, but not from each other: that is [6.1000](bugs/6.1000-stranger-takes-keys-behind-a-public-folder.md).
-A stranger who guesses both a key and its exact arguments can make that call first, and Alice's then counts as its repeat. An honest partner's first try is the same bytes.
+Keys that rest on a claim alone are kept apart by their [routes](routes-of-claims.md).
+A stranger who guesses both a key and its exact arguments can make that call first, and Alice's then counts as its repeat, or fails as one that may have run. An honest partner's first try is the same bytes.
 The ids in a held gate's lineage, and other nodes' entries in `path`, are still their makers' word. They cannot spell the owner of a call that came through the host's own grant alone.

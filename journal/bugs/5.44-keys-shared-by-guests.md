@@ -24,3 +24,18 @@ That was reproduced, in `only_a_holder_of_a_facets_own_ticket_can_spell_its_gues
 
 It is left so. A ticket is a bearer's, and a key belongs to a ticket, so that a repeat works from a new process with a new peer. Whoever holds the facet's ticket can be that facet, and pass on any guest's call.
 Binding such keys to the calling peer would run a payment twice when a facet's program restarts as another transient peer. The manual says to give a facet a ticket of its own.
+
+## Why no rule at the host can end it
+
+Take two histories. In one, a client pays with the key "1", loses the answer, is restarted, and repeats the call. In the other, two clients hold the ticket, and each pays the same amount with the key "1".
+A client's peer has a new key in each process, so the host gets the same messages in both: one ticket, one key, one message, two strangers. The first history must run once and the second twice, and a host that cannot tell them apart gets one wrong.
+
+| Try | What it breaks |
+|---|---|
+| File a key under the calling peer too | The restarted client pays twice. |
+| Do that only for tenants, whose keys last | A job that one worker began and another repeats pays twice, though the manual of 0.6.0 promises that the ticket, the key and the arguments are enough. Clients are not helped. |
+| Refuse a repeat from another peer as one that may have run | The restarted client never gets its answer, which is what keys are for. |
+| Have the client put a lasting name of its own in front | The library has nowhere to keep one. A program that has can put it in the key, or draw the key at random. |
+| The [route](../routes-of-claims.md) that ended 6.1000 | Both holders have the same gates by the same route. |
+
+If the arguments differ, the second call is refused as `Invalid`, so only two equal calls meet in silence.

@@ -6,10 +6,9 @@
 
 **Cause.** Such a folder adds no share of its own, so Alice's gate reaches the document's host only as the partner's claim. Both keys then have the same owner.
 
-**Fix.** None yet. The host gets the same gates from both, so no rule at the host can part them. Two were weighed: giving no claimed caller a stored answer fails every honest repeat, and leaving claims out of the owner gives all the folder's guests one set of keys.
+**Fix.** Each claim has a [route](../routes-of-claims.md), which stands for the peers that have made it and which no other can produce. A key that rests on a claim has that in front. Saved references, alarms and passes keep it.
 
-The partner does know which of the two it has on its maker's word. A fix needs a third kind of proof, "proven to the giver", with the giver's tenant. It must go on the wire and into `SavedAccess`, and into the key's owner. Until then, keys that are drawn at random are safe, as `CallKey` advises for what comes out of a first-contact ticket.
+**Tests.** `access/claimed_keys.rs`. Mallory puts Alice's gate on the memo and on each folder before it, with one partner or two, on each node, live and saved.
 
-**Test.** `roles/stranger_takes_keys_behind_public_folder.py`, an expected failure.
-
-**Cost.** None.
+**Cost.** A byte in each hand-off that changes gates, and ten if its giver claims one. Such a hand-off takes two hashes at each end. A claimed call's first run writes two more rows.
+If a takeover or a move puts one of several public folders on its neighbour's node, a repeat fails as one that may have run. With one folder that was already so.
