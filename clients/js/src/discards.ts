@@ -12,7 +12,7 @@ const DROPPED =
   'this `readline` has dropped lines before it was read: open it inside the generator, and read it at once';
 
 const pulling = new AsyncLocalStorage<Owner>();
-/** The stream whose source has listened to each since it was whole. */
+/** The stream whose source has asked for all that each has given. What flows to one listener is lost to a later one. */
 const listeners = new WeakMap<EventEmitter, Owner>();
 
 export function watchForDiscards(): void {
@@ -36,9 +36,10 @@ function watchListeners<T extends EventEmitter>(
   const { on } = shared;
   shared.on = shared.addListener = function (this: T, event, listener) {
     const owner = events.includes(event) ? pulling.getStore() : undefined;
-    if (owner && listeners.get(this) !== owner) {
-      if (hasGiven(this)) owner(new Error(why));
-      else listeners.set(this, owner);
+    if (owner) {
+      if (listeners.get(this) !== owner && hasGiven(this)) owner(new Error(why));
+      else if (event === 'readable' && this.listenerCount('data') === 0) listeners.set(this, owner);
+      else listeners.delete(this);
     }
     return on.call(this, event, listener) as T;
   };

@@ -26,7 +26,7 @@ export class Callables {
       throw new Invalid(`a ${typeof object} cannot be hosted: give an object with methods`);
     const classes = prototypesOf(object);
     const offering = classes.filter((layer, depth) => depth === 0 || exposed.has(layer));
-    const offersFields = classes.every((layer) => exposed.has(layer) || !Object.hasOwn(layer, 'constructor'));
+    const offersFields = classes.every((layer) => exposed.has(layer));
     const seen = new Set(['constructor']);
     for (const layer of [object, ...classes]) {
       for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(layer))) {

@@ -25,7 +25,7 @@ const INVOKE = Symbol('invoke');
 /** A stream that this client makes, as the calls that pass it see it. */
 export interface Passed {
   readonly beginning: Beginning;
-  [CALL_FAILED](): void;
+  [CALL_FAILED](why: GranoError): void;
 }
 
 export const makers = new WeakMap<Target, Passed>();
@@ -249,7 +249,7 @@ export class Pending extends Target {
     if (this.#result()) this.#piped?.[DISPOSE]();
     if ('error' in this.#ending) this.#noteFailure(this.#ending.error);
     // It runs the program's code, which must wait for the end of the core's turn.
-    if (Err) for (const stream of this.#passed ?? []) queueMicrotask(() => stream[CALL_FAILED]());
+    if (Err) for (const stream of this.#passed ?? []) queueMicrotask(() => stream[CALL_FAILED](toError(Err)));
     this.#passed = undefined;
     if (this.#isReleased) this[DISPOSE]();
     this.#cleanUp?.();

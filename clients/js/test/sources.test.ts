@@ -69,6 +69,18 @@ test('sources', { timeout: 200_000 }, async (all) => {
     for (const source of [around, output]) await fails(desk.join(me.stream(source)), Failed, 'open it anew');
   });
 
+  await all.test('and one that has flowed to another listener in its own generator', soon, async () => {
+    for (const isLate of [false, true]) {
+      const counted = me.stream(async function* () {
+        const source = Readable.from(LINES).on('data', () => {});
+        if (isLate) await once(source, 'end');
+        yield* source;
+      });
+      if (isLate) await fails(desk.join(counted), Failed, 'open it anew');
+      else assert.equal(String(Buffer.from((await desk.join(counted)) as Uint8Array)), LINES.join(''));
+    }
+  });
+
   await all.test('a connection that serves several requests is none', soon, async () => {
     const server = createServer((_, response) => response.end('a')).listen(0, '127.0.0.1');
     await once(server, 'listening');

@@ -37,6 +37,16 @@ test('a holder calls no function in a field that the program has not declared', 
   assert.equal(await offered(), 'write,token,request,onDone');
 });
 
+test('nor one that a base with no `constructor` has put there', async () => {
+  await using me = await connect();
+  function Library(this: { token(): string }) {
+    this.token = () => 'a secret';
+  }
+  Library.prototype = { start() {} };
+  const Listener = expose(class extends (Library as unknown as new () => object) {});
+  await fails(call(me.host(new Listener()), 'token'), Invalid, '`expose` its classes');
+});
+
 test('a value that would take too much is refused unread', async () => {
   await using me = await connect();
   for (const value of [

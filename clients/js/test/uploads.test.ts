@@ -8,7 +8,18 @@ import { PassThrough, Readable } from 'node:stream';
 import { ReadableStream as WebStream } from 'node:stream/web';
 import { test } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
-import { Cancelled, cancel, connect, Failed, Invalid, items, release, type Stream } from 'grano';
+import {
+  Cancelled,
+  cancel,
+  connect,
+  Failed,
+  Invalid,
+  items,
+  release,
+  type Stream,
+  TimedOut,
+  withOptions,
+} from 'grano';
 import { startCluster } from './cluster.js';
 import { fails, latch } from './scenario.js';
 
@@ -34,6 +45,19 @@ test('streams that a client makes', async (all) => {
     await fails(desk.join(stream), Failed, 'a bad sector');
     await fails(stream.next(1), Failed, 'a bad sector');
     await fails(desk.join(me.stream([new Date() as never])), Failed, 'cannot be sent');
+  });
+
+  await all.test('a call that was given up cannot read its source later', soon, async () => {
+    let kept: Stream<number> | undefined;
+    const slow = me.host({
+      upload(chunks: Stream<number>) {
+        kept = chunks;
+        return new Promise<void>(() => {});
+      },
+    });
+    await fails(withOptions(slow, { timeoutMs: 2000 }).upload(me.stream([1, 2])), TimedOut);
+    assert(kept);
+    await fails(kept.next(0), Failed, 'lost its reader');
   });
 
   await all.test('a second reader fails', async () => {

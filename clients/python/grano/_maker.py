@@ -109,9 +109,9 @@ class Maker(Generic[T]):
             self._engine.tell("Cancel", self._watch)
         self._watch = None
 
-    def _call_failed(self) -> None:
-        # One that nobody has read can be passed again.
-        if self._is_asked:
+    def _call_failed(self, why: Error) -> None:
+        # One that nobody has read, or may yet, can be passed again.
+        if self._is_asked or not why.did_not_run:
             self._stop()
 
     def _stop(self) -> None:

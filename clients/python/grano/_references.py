@@ -132,7 +132,11 @@ class Made(Handle):
     __slots__ = ("_beginning", "_call_failed")
 
     def __init__(
-        self, engine: Engine, new: int, beginning: Beginning, call_failed: weakref.ref[Callable[[], None]]
+        self,
+        engine: Engine,
+        new: int,
+        beginning: Beginning,
+        call_failed: weakref.ref[Callable[[Error], None]],
     ) -> None:
         super().__init__(engine, new)
         self._beginning, self._call_failed = beginning, call_failed
@@ -166,7 +170,7 @@ class Pending(Ref, Reply[Any]):
         self._piped: Handle | None = None
         self._is_released = False
         # For the streams among its arguments. Their references would keep them open.
-        self._on_failure: Sequence[weakref.ref[Callable[[], None]]] = ()
+        self._on_failure: Sequence[weakref.ref[Callable[[Error], None]]] = ()
         # It is `None` once the result has come.
         self._waiters: list[asyncio.Future[None]] | None = []
 
@@ -239,7 +243,7 @@ class Pending(Ref, Reply[Any]):
         if isinstance(outcome, Error):
             self._error = self._new_error(outcome)
             for tell in filter(None, [it() for it in self._on_failure]):
-                tell()
+                tell(outcome)
         else:
             try:
                 self._value = from_body(self._engine, outcome)

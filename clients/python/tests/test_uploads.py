@@ -28,6 +28,22 @@ async def test_a_failure_never_passes_for_the_end(me: grano.Client, site: Site) 
         await me.open(site["carol"]).join(me.stream([object()]))
 
 
+async def test_a_call_that_was_given_up_cannot_read_its_source_later(me: grano.Client) -> None:
+    kept: list[grano.AnyRef] = []
+
+    class Slow:
+        async def upload(self, chunks: grano.AnyRef) -> None:
+            kept.append(chunks)
+            await asyncio.Event().wait()
+
+    source = iter([b"a", b"b"])
+    with pytest.raises(grano.TimedOut):
+        await grano.with_options(me.host(Slow()), timeout=2).upload(me.stream(source))
+    with pytest.raises(grano.Failed, match="lost its reader"):
+        await kept[0].next(0)
+    assert next(source) == b"a"
+
+
 async def test_a_second_reader_fails(me: grano.Client, site: Site) -> None:
     stream = me.stream([b"a", b"b"])
     await stream.next(0)

@@ -1,0 +1,48 @@
+# Where the time goes at three peaks
+
+The main job has three hard cases on one large machine: a node that returns into a surge (`bad-minute`), nodes on TCP (`no-udp`), and the same return with every reference behind a gate (`revocable-peak`).
+
+## Method
+
+Each run had a 32-core AMD EPYC virtual machine to itself, with a `--release` build and `--trace`. [`plots/peak.py`](plots/peak.py) sums a trace by phase. A share's *excess* is its time beyond the network's delay.
+The load is open, so it ends on every node at once. In place of finishing times, the table has the cores of the median node, of the ninth in ten, and of the busiest.
+
+**The limit.** A share's excess could be 0.02 ms. [The roof](the-roof.md) of a calm second is about 0.5 cores, and at most three times that in the surge. A return needs [under 2 s](hand-back-at-a-peak.md).
+
+## Before
+
+This is 0954f76a, with 0.6.0 (b49e504c) in brackets. Each is **one run**, with seeds 72000, 72001 and 72002.
+
+| | `bad-minute` | `no-udp` | `revocable-peak` |
+|---|---|---|---|
+| The cores waited for their host, s | 0.9 (4.9) | 1.9 (0.6) | 20 (3.5) |
+| Bystanders' errors | 0 (0) | **521,995** (488,543), invalid | **430** (0) |
+| **Excess: median; p99,** ms | 12; 49 (13; 101) | 13; 7,209 (13; 6,423) | 14; 102 (11; 42) |
+| Its worst second's p99 | 291 (471) | 17,302 (15,991) | Over 1% failed (176) |
+| Victims recover, s | 2 (15) | | Not seen (not seen) |
+| Cores | 13.7 (14.4) | 12.4 (12.4) | 15.6 (14.5) |
+| **Calm:** thousand messages a second; median excess | 364; 2.8 | 364; 2.7 | 392; 7.6 |
+| Workers' cores: all; on sockets | 9.1; 4.1 | 9.0; 3.8 | 11.4; 4.0 |
+| Threads that waited: for a core; for locks | 0.1; 0.0 | 0.1; 0.0 | 0.7; 0.1 |
+| Nodes' cores: half; 90%; the busiest | 0.8; 0.8; 0.8 | 0.7; 0.8; 0.8 | 0.9; 1.0; 1.1 |
+| **The surge:** thousand messages a second; median excess | 1,010; 13 | 893; 16 | 863; 20 |
+| Workers' cores: all; on sockets | 14.4; 5.8 | 13.5; 4.8 | 16.4; 5.6 |
+| Threads that waited: for a core; for locks | 0.5; 0.0 | 0.6; 0.1 | 0.6; 0.0 |
+| Nodes' cores: half; 90%; the busiest | 1.2; 1.3; 1.8 | 1.1; 1.3; 1.3 | 1.3; 1.5; 1.7 |
+| Most messages that waited at one node | 940 | **15,792** | 582 |
+| **The return, to the surge's end:** thousand messages a second; median excess | 901; 15 | | 782; 24 |
+| Workers' cores: all; on sockets | 15.4; 5.6 | | 18.3; 6.3 |
+| Threads that waited: for a core; for locks | 1.1; 0.3 | | 5.0; 0.6 |
+| Nodes' cores: half; 90%; the busiest | 1.2; 2.0; 2.4 | | 1.5; 1.9; 2.7 |
+| The keeper stood still, most ms in a second | 178 (94) | | 98 (54) |
+| Of the 40 slowest shares, those through one node | 34, the keeper | 40, node 0 | 27, the keeper |
+
+The trace does not show time on disk.
+
+**Why the last were last.**
+
+- In `bad-minute` they waited for the keeper, which had two nodes' work, and then stood still while it handed back.
+- In `no-udp` they waited for node 0, whose one worker was full while half of the machine was idle.
+- In `revocable-peak` they waited for the keeper too. Its hand-back was cut only 20 s after the home's return, which is past the time that excuses an error.
+
+**A calm node is busy with turns, and not with messages.** Three times the messages take 1.6 times the cores. So a further message costs 8 µs, and 6 of the calm 9 cores are a fixed cost of wake-ups and packets.
