@@ -45,6 +45,7 @@ impl Post {
     /// Lets it outlast the access of the running call, as the object's own housekeeping should.
     ///
     /// Otherwise a post with a time, or one to its own sender, is undelivered if that access ends before it is delivered.
+    /// And the alarms that its receiver's method sets end with that access.
     /// This never takes a gate off a saved reference.
     pub fn outright(self) -> Self {
         Self { is_outright: true, ..self }

@@ -10,7 +10,6 @@ mod stage;
 mod cases {
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
-    pub mod deputys_alarm_outlasts_revocation;
     pub mod empty_objects_fill_memory;
     pub mod gated_send_refused_in_a_move;
     pub mod holders_share_call_keys;
@@ -46,9 +45,6 @@ fn main() -> Fallible<()> {
         "gated_send_refused_in_a_move" => finish(virtual_time()?, gated_send_refused_in_a_move::run()),
         "holders_share_call_keys" => finish(virtual_time()?, holders_share_call_keys::run()),
         "old_ticket_opens_namesake" => finish(virtual_time()?, old_ticket_opens_namesake::run()),
-        "deputys_alarm_outlasts_revocation" => {
-            finish(virtual_time()?, deputys_alarm_outlasts_revocation::run())
-        }
         "late_free" => late_free::run(),
         "neighbours_share_does_not_follow" => {
             finish(virtual_time()?, neighbours_share_does_not_follow::run())

@@ -68,17 +68,11 @@ impl Safe {
     }
 
     pub fn post_a_haunt(&mut self) -> Result<()> {
-        self.items.iter().try_for_each(|item| item.post().haunt_unless(is_secret()).send())
+        self.items.iter().try_for_each(|item| item.post().haunt().send())
     }
 
     pub fn send_a_haunt(&self, pick: u8) -> Result<()> {
         self.item(pick)?.oneway().haunt()
-    }
-
-    /// What a secret safe posts on its own reference runs with that one's access, which Mallory's revocation does not end.
-    pub fn haunt_unless(&mut self, is_from_secret: bool) -> Result<()> {
-        self.touch();
-        if is_from_secret { Ok(()) } else { self.haunt() }
     }
 
     pub fn forward_haunt(&self, pick: u8) -> Result<Forward<()>> {
@@ -129,10 +123,6 @@ impl Safe {
     pub fn touches(&self) -> u64 {
         self.touches
     }
-}
-
-fn is_secret() -> bool {
-    grano::key().is_some_and(|key| SECRET_SAFES.iter().any(|(_, secret)| key == *secret))
 }
 
 async fn start(network: &Network, site: &Site) -> Result<(Node, Peer)> {

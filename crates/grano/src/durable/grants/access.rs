@@ -15,7 +15,7 @@ pub struct Access {
     /// Every gate of the call, in the order that its reference passed them.
     pub(super) gates: Gates,
     /// Those that spread to what the call is given, with those of the calls that led to it.
-    pub(super) membranes: Gates,
+    pub(in crate::durable) membranes: Gates,
     /// Its caller may have been serving a share that is not among those, which a ticket would outlast.
     pub(in crate::durable) is_for_unknown_share: bool,
     /// The peer that served the call.
@@ -34,7 +34,8 @@ impl Access {
 ///
 /// Nothing can be minted under the access of a method that a shared call has reached on another peer, by a post, by a
 /// one-way message or from a task, since that share is unknown here. The same goes for a [fallback](crate::Post::if_undelivered).
-/// A post's method and a fallback can set alarms under it, which mint nothing either. Any other such method must set them `outright`.
+/// A fallback can set alarms under it, and so can a post's method if its sender knew the share. Those mint nothing either.
+/// Any other such method must set them `outright`.
 /// Nobody knows for whom a plain tokio task or thread works, so the same goes for its calls once any tenant of its process
 /// has served a share. Run a tenant's own work with [`Peer::spawn_own`].
 pub fn access() -> Result<Access> {

@@ -9,6 +9,7 @@ mod bars;
 mod ending;
 mod facets;
 pub(super) mod gates;
+mod guests;
 mod hidden;
 mod holders;
 mod inquiry;
@@ -36,6 +37,7 @@ mod upgrade;
 
 pub use self::access::{Access, access};
 pub(super) use self::facets::{deleted, resume_deletions};
+pub(super) use self::guests::Guests;
 pub(super) use self::hidden::{OneMethod, ended_as_revoked, offer_of_host};
 pub use self::holders::Holder;
 pub use self::inquiry::Share;

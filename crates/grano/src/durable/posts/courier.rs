@@ -18,7 +18,7 @@ use super::office::{News, Round, Worker, page};
 use super::opening::{LETTER, sealed};
 use super::receipts::{Envelope, Fate, LetterId, Verdict, verdict_in};
 use super::restored::Echo;
-use super::rows::{self, Letter, Run};
+use super::rows::{self, Behalf, Letter, Run};
 use super::spared;
 use crate::durable::grants::{Parents, SavedAccess, ended_as_revoked};
 use crate::durable::leadership::term::PAGE;
@@ -229,7 +229,7 @@ impl<'a> Courier<'a> {
     ) -> Result<(Vec<Outcome>, Option<Error>)> {
         let (peer, ticket) = (self.worker.tenant.peer()?, self.handle.ticket()?);
         let send = |(position, letter): &(u64, Letter)| {
-            let Letter { stream, run, number, stamp, follows, source, .. } = *letter;
+            let Letter { stream, run, number, stamp, follows, ref source, .. } = *letter;
             let envelope = Envelope {
                 secret: ticket.secret().0,
                 stream,
@@ -241,9 +241,13 @@ impl<'a> Courier<'a> {
                 call: has_calls.then(|| letter.content.call.clone()),
                 lineage: source.lineage().map(|it| it.shown_to(ticket.host())),
                 may_be_repeat: *position < self.sent_before,
+                behalf: source.behalf(),
             };
             let call = || receiver.call(sealed(LETTER, &envelope));
-            if source.is_for_share() { peer.raw().enter_for_share(call) } else { peer.raw().enter(call) }
+            match envelope.behalf {
+                Behalf::Own => peer.raw().enter(call),
+                _ => peer.raw().enter_for_share(call),
+            }
         };
         let (mut outcomes, mut checked, mut has_gone_back) = (Vec::new(), None, false);
         let gap = self.worker.keys.gap(&self.to, &letters[0].1.stream);

@@ -11,14 +11,14 @@ use super::lineage::Lineage;
 use super::office::News;
 use super::receipts::Receipt;
 use super::restored::Echo;
-use super::rows::{Alarm, AlarmId, Content, Setter, Setting};
+use super::rows::{Alarm, AlarmId, Behalf, Content, Setter, Setting};
 use super::{Millis, failures, fitness, invalid, keyed, millis};
-use crate::durable::grants::SavedAccess;
+use crate::durable::grants::{Guests, SavedAccess};
 use crate::durable::objects::outbox::Outbox;
 use crate::durable::records;
 use crate::durable::saved_refs::Pin;
 use crate::post::{Addressee, When};
-use crate::{Interface, Post};
+use crate::{Access, Interface, Post};
 
 /// The most bytes in one post's method and arguments.
 pub(super) const MAX_POST: usize = 1 << 20;
@@ -42,6 +42,8 @@ pub(in crate::durable) struct Desk {
     pub(super) cause: Option<Box<Cause>>,
     /// Set before that post's method runs.
     pub(super) is_for_post: bool,
+    /// The shares that this post was sent for, besides those of its own gates. `None` if nobody has named them.
+    guests: Option<Guests>,
     /// Why the method did not start or has failed, if nobody waits for its answer.
     pub(super) failure: Option<Error>,
     /// Why the latest post that the method sent was refused.
@@ -74,7 +76,7 @@ impl Cause {
 }
 
 pub(super) enum Draft {
-    Letter { to: Pin, is_for_share: bool, under: SavedAccess, content: Content },
+    Letter { to: Pin, behalf: Behalf, under: SavedAccess, content: Content },
     Alarm { to: Option<Pin>, time: Millis, under: SavedAccess, setting: Setting, content: Content },
 }
 
@@ -82,8 +84,20 @@ scoped_tls::scoped_thread_local!(static DESK: RefCell<Desk>);
 
 impl Desk {
     pub fn new(outbox: Arc<Outbox>, books: Books) -> RefCell<Self> {
-        let (drafts, bytes, cause, is_for_post, failure, refusal, past, keyed) = Default::default();
-        RefCell::new(Self { outbox, books, drafts, bytes, cause, is_for_post, failure, refusal, past, keyed })
+        let (drafts, bytes, cause, is_for_post, guests, failure, refusal, past, keyed) = Default::default();
+        RefCell::new(Self {
+            outbox,
+            books,
+            drafts,
+            bytes,
+            cause,
+            is_for_post,
+            guests,
+            failure,
+            refusal,
+            past,
+            keyed,
+        })
     }
 
     /// Runs the program's code, which may post.
@@ -96,8 +110,13 @@ impl Desk {
         DESK.is_set().then(|| DESK.with(|desk| work(&mut desk.borrow_mut())))
     }
 
-    pub(super) fn begin_post(&mut self, past: Past) {
+    pub(super) fn begin_post(&mut self, past: Past, behalf: Behalf) {
         (self.is_for_post, self.past) = (true, past);
+        self.guests = match behalf {
+            Behalf::Own => Some(Guests::default()),
+            Behalf::Guests(guests) => guests.if_few(),
+            Behalf::Unknown => None,
+        };
     }
 
     fn take(&mut self, Post { to, call, when, is_outright, fallback }: Post) -> Result<()> {
@@ -116,15 +135,12 @@ impl Desk {
 
         let room = MAX_WAITING - self.drafts.len() as u64;
         let (has_room, draft) = match (to, when) {
-            (Some(to), None) => (
-                self.books.has_fewer_letters(&self.outbox, &to.id, room)?,
-                Draft::Letter {
-                    to,
-                    is_for_share: !is_outright && turn::is_for_share(),
-                    under: SavedAccess::default(),
-                    content,
-                },
-            ),
+            (Some(to), None) => {
+                let behalf = if is_outright { Behalf::Own } else { self.behalf() };
+                bytes += records::to_bytes(&behalf).len();
+                let has_room = self.books.has_fewer_letters(&self.outbox, &to.id, room)?;
+                (has_room, Draft::Letter { to, behalf, under: SavedAccess::default(), content })
+            }
             (to, when) => {
                 let time = match &when {
                     None => 0,
@@ -180,18 +196,32 @@ impl Desk {
         if self.is_for_post && why.kind() == ErrorKind::Invalid { failures::own_fault(&why) } else { why }
     }
 
-    /// The running call's access, with its logins. Under a bare account, an alarm could make shares after a logout.
-    fn access(&self) -> Result<SavedAccess> {
+    /// The running call's access, and the other shares that it works for.
+    fn shares(&self) -> Result<(Access, Guests)> {
         let access = crate::access()?;
-        // A caller hears of this. A post's sender would not, so that runs with its saved reference's access.
-        if access.is_for_unknown_share && !self.is_for_post {
+        if access.is_for_unknown_share && self.guests.is_none() {
             return Err(invalid(
                 "this post would outlast its caller's share, which is unknown here: post it in the shared method \
                  itself, or say `outright`. If a plain task or thread made this call for no caller, make it in `peer.spawn_own`",
             ));
         }
-        let gates = access.all_gates()?;
-        self.outbox.tenant.access_with_logins(&self.outbox.term, &gates)
+        Ok((access, self.guests.clone().unwrap_or_default()))
+    }
+
+    /// What an alarm ends with. Under a bare account in place of its own login, it could make shares after a logout.
+    fn access(&self) -> Result<SavedAccess> {
+        let (Outbox { term, tenant, .. }, (access, guests)) = (&*self.outbox, self.shares()?);
+        Ok(tenant.access_with_logins(term, &access.all_gates()?)?.ending_with(&guests))
+    }
+
+    /// For whom the running method writes a letter.
+    pub(super) fn behalf(&self) -> Behalf {
+        let Outbox { term, tenant, .. } = &*self.outbox;
+        let named = |(access, guests): (Access, _)| tenant.guests_among(term, &access.membranes, &guests);
+        match turn::is_for_share() {
+            true => self.shares().and_then(named).map_or(Behalf::Unknown, Behalf::Guests),
+            false => Behalf::Own,
+        }
     }
 }
 

@@ -16,7 +16,8 @@
 //!
 //! 1. The sender calls `$post` on the reopened reference. Its one argument is an *envelope* in postcard: the saved
 //!    reference's secret, the stream, the run, `first`, the number, the call's bytes, its [lineage],
-//!    and whether it may have been sent before.
+//!    whether it may have been sent before, and for whom it was written: its owner, an unknown share, or up to 16
+//!    grants, each as in a voucher, with their expiry.
 //!    `first` is the lowest number that it has no verdict on, and at most 255 below this one.
 //! 2. The receiver runs only its next number, and saves the one after with that turn. It replies a *verdict*: ran,
 //!    failed, invalid, withdrawn or repeated. A repeat gets the same verdict, and a later number gets none.

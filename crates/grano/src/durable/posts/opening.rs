@@ -11,7 +11,7 @@ use super::alarms::Ring;
 use super::drafts::{Cause, Desk, Draft, Past};
 use super::receipts::{Arrival, Envelope, Fate, answer};
 use super::restored::Echo;
-use super::rows::{Alarm, Keys};
+use super::rows::{Alarm, Behalf, Keys};
 use super::{fitness, invalid, restored};
 use crate::Object;
 use crate::durable::leadership::node_bootstrap::arguments;
@@ -111,7 +111,7 @@ fn take_letter(
         (None, Some(call)) => {
             let echo = || Echo::of_letter(&outbox.term, outbox.tenant.space, envelope.stamp.time());
             let echo = if envelope.may_be_repeat { echo()? } else { None };
-            desk.borrow_mut().begin_post(Past { echo, lineage });
+            desk.borrow_mut().begin_post(Past { echo, lineage }, envelope.behalf.clone());
             let fate = Fate::of(run(call))?;
             receipt.taken = lineage.and_then(|it| Some((it.id, it.taken(call, &fate)?)));
             fate
@@ -142,18 +142,16 @@ fn take_alarm(
     }
     let refusal = restored::doubt(term, space, id, &alarm)?.or(refusal.map(Error::from));
     let lineage = alarm.setting.and_then(|it| it.lineage);
-    desk.borrow_mut().begin_post(Past { echo: Echo::of_alarm(term, space, id, &alarm)?, lineage });
+    // Its guests are among its gates.
+    desk.borrow_mut()
+        .begin_post(Past { echo: Echo::of_alarm(term, space, id, &alarm)?, lineage }, Behalf::Own);
     let failure = match (refusal, alarm.to) {
         (Some(why), _) => Some(why),
         (None, Some(to)) => {
             let (to, content) = (Pin::of(term, space, to), alarm.content.clone());
             let under = alarm.access(term, Keys::of(space, &outbox.name), id)?.unwrap_or_default();
-            desk.borrow_mut().drafts.push(Draft::Letter {
-                to,
-                is_for_share: turn::is_for_share(),
-                under,
-                content,
-            });
+            let behalf = desk.borrow().behalf();
+            desk.borrow_mut().drafts.push(Draft::Letter { to, behalf, under, content });
             None
         }
         (None, None) => {

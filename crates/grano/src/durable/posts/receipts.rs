@@ -23,7 +23,7 @@ use super::keyed::Hash;
 use super::lineage::{Lineage, Taken};
 use super::losses::{Holdings, Skipped};
 use super::opening::{LETTER, sealed, unsealed};
-use super::rows::{self, Run, Stamp, StreamId};
+use super::rows::{self, Behalf, Run, Stamp, StreamId};
 use super::{DAY, Millis, horizon, invalid, millis};
 use crate::data;
 use crate::durable::grants::OneMethod;
@@ -65,6 +65,7 @@ pub(super) struct Envelope {
     pub call: Option<Bytes>,
     pub lineage: Option<Lineage>,
     pub may_be_repeat: bool,
+    pub behalf: Behalf,
 }
 
 /// What has become of a letter. Nothing changes that.

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use super::lineage::Lineage;
 use super::{Millis, millis};
 use crate::durable::grants::record::absent_in_old_records;
-use crate::durable::grants::{OldAccess, SavedAccess, SavedLimits};
+use crate::durable::grants::{Guests, OldAccess, SavedAccess, SavedLimits};
 use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::state::SavedId;
@@ -105,29 +105,45 @@ pub(super) struct Letter {
 }
 
 /// What a letter keeps of the turn that wrote it. Up to format 7 this was a `bool`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) enum Source {
     Own,
-    /// Its method cannot mint for a caller, whose share it does not know.
+    /// Up to format 7, which did not name the share.
     Share,
-    Keyed {
-        is_for_share: bool,
-        lineage: Lineage,
+    Known {
+        behalf: Behalf,
+        lineage: Option<Lineage>,
     },
 }
 
+/// For whom a letter was written. Unless that is its sender's owner, its method can mint nothing under its access.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) enum Behalf {
+    #[default]
+    Own,
+    Guests(Guests),
+    /// For a share that its sender could not name. No alarm could end with that.
+    Unknown,
+}
+
 impl Source {
-    pub fn new(is_for_share: bool, lineage: Option<Lineage>) -> Self {
-        let plain = if is_for_share { Self::Share } else { Self::Own };
-        lineage.map_or(plain, |lineage| Self::Keyed { is_for_share, lineage })
+    pub fn new(behalf: Behalf, lineage: Option<Lineage>) -> Self {
+        match (behalf, lineage) {
+            (Behalf::Own, None) => Self::Own,
+            (behalf, lineage) => Self::Known { behalf, lineage },
+        }
     }
 
-    pub fn is_for_share(self) -> bool {
-        matches!(self, Self::Share | Self::Keyed { is_for_share: true, .. })
+    pub fn behalf(&self) -> Behalf {
+        match self {
+            Self::Own => Behalf::Own,
+            Self::Share => Behalf::Unknown,
+            Self::Known { behalf, .. } => behalf.clone(),
+        }
     }
 
-    pub fn lineage(self) -> Option<Lineage> {
-        if let Self::Keyed { lineage, .. } = self { Some(lineage) } else { None }
+    pub fn lineage(&self) -> Option<Lineage> {
+        if let Self::Known { lineage, .. } = self { *lineage } else { None }
     }
 }
 

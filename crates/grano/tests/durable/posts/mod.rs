@@ -1,6 +1,7 @@
 //! Messages that are saved with their turn.
 
 mod alarms;
+mod deputies;
 mod faults;
 mod guests;
 mod kills;
