@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use futures_util::future::{BoxFuture, Shared};
-use grano_vat::Result;
+use grano_vat::{Reach, Result};
 use tokio_util::sync::CancellationToken;
 
 use crate::{Locator, handle::Handle, keys::Id, locator::PeerName};
@@ -15,8 +15,8 @@ pub(crate) type Dial = Shared<BoxFuture<'static, Result<Arc<Handle>>>>;
 #[derive(Default)]
 pub(crate) struct Directory {
     pub sessions: HashMap<Id, Arc<Handle>>,
-    /// By the whole locator, so that a liar's hints cannot hold up an honest dial to the same peer.
-    pub dials: HashMap<String, Dial>,
+    /// By the whole locator and its giver's reach, so that a liar's hints cannot hold up an honest dial to the same peer.
+    pub dials: HashMap<(String, Reach), Dial>,
     /// Our unanswered hellos: our side's identifier, and a signal that a crossing hello has won.
     pub hellos: HashMap<PeerName, (Id, CancellationToken)>,
 }

@@ -5,7 +5,9 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use grano_vat::{Cap, Error, ErrorKind, Passage, Payload, Resolver, Responder, Result, relay::Undecided};
+use grano_vat::{
+    Cap, Error, ErrorKind, Passage, Payload, Reach, Resolver, Responder, Result, relay::Undecided,
+};
 use tokio::{
     runtime,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender, oneshot, watch},
@@ -38,6 +40,8 @@ pub(crate) struct Handle {
     /// The locator exactly as their hello had it.
     pub location: Syrup,
     pub is_dialled: bool,
+    /// How far inside the other side is. Its hand-offs lead no further.
+    pub reach: Reach,
     /// Whether `locator` is more than the other side's claim.
     pub is_trusted: bool,
     /// Whether we dialled, or they have shown a Swiss number or a gift. `None` until that or the session's end.

@@ -167,7 +167,7 @@ impl Ocapn {
         let (promise, resolver) = endpoint.promise();
         self.endpoint.spawn(self.endpoint.unsent.track_future(async move {
             let ready = async {
-                let session = endpoint.session_with(&sturdy.peer).await?;
+                let session = endpoint.session_with(&sturdy.peer, grano_vat::Reach::Loopback).await?;
                 // We have chosen this peer, even if it was the one that dialled.
                 session.admit(true);
                 Ok((session.room(sturdy.swiss.len()).await?, session))

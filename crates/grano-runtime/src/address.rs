@@ -4,6 +4,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 
 use grano_transport::{Scope, VIA};
+use grano_vat::Reach;
 use tungstenite::http::Uri;
 
 use crate::dns;
@@ -31,6 +32,12 @@ pub enum DialPolicy {
 }
 
 impl DialPolicy {
+    /// Whether an address that it allows may be dialled for somebody with `reach`.
+    #[doc(hidden)]
+    pub fn lends(self, reach: Reach, target: IpAddr) -> bool {
+        self != Self::Auto || Scope::reach(target) <= reach
+    }
+
     /// The policy as it applies to a node with these hints, for other transports to follow.
     pub fn filter(self, own_hints: &[String]) -> impl Fn(IpAddr) -> bool + use<> {
         let own = scope_of_node(own_hints);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use grano_transport::relay::Switchboard;
 use grano_transport::{NodeName, Transport};
-use grano_vat::{Config, Contact, SecretKey, Vat};
+use grano_vat::{Config, Contact, Reach, SecretKey, Vat};
 use mio::Poll;
 use parking_lot::Mutex;
 use tracing::info;
@@ -110,9 +110,9 @@ impl Driver {
     }
 
     /// A function that says whether the dial policy allows an address that a stranger has named.
-    pub fn policy(&self) -> impl Fn(IpAddr) -> bool + Send + Sync + use<> {
+    pub fn policy(&self) -> impl Fn(IpAddr, Reach) -> bool + Send + Sync + use<> {
         let addresses = self.addresses.clone();
-        move |ip| addresses.allows(ip)
+        move |ip, reach| addresses.allows_for(ip, reach)
     }
 
     /// The guests for which this node is a relay.

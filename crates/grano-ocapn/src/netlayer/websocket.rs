@@ -10,6 +10,8 @@ use std::{
 
 use data_encoding::BASE32_NOPAD;
 use futures_util::SinkExt;
+use grano_runtime::Scope;
+use grano_vat::Reach;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, rustls::pki_types::ServerName};
 use tokio_tungstenite::{
@@ -46,7 +48,7 @@ pub(crate) struct WebSocket {
     acceptor: Option<TlsAcceptor>,
     connector: TlsConnector,
     allow_plaintext: bool,
-    may_dial: Box<dyn Fn(IpAddr) -> bool + Send + Sync>,
+    may_dial: Box<dyn Fn(IpAddr, Reach) -> bool + Send + Sync>,
 }
 
 struct Url {
@@ -121,7 +123,8 @@ impl WebSocket {
             alias.hints.insert(ALIAS_QUERY.into(), String::new());
         }
         let (connector, allow_plaintext) = (tls::connector(config)?, config.allow_plaintext);
-        let may_dial = Box::new(config.dial_policy.filter(&hints));
+        let (policy, allows) = (config.dial_policy, config.dial_policy.filter(&hints));
+        let may_dial = Box::new(move |ip, reach| allows(ip) && policy.lends(reach, ip));
         Ok((Self { locator, alias, key, acceptor, connector, allow_plaintext, may_dial }, listener))
     }
 
@@ -149,7 +152,8 @@ impl WebSocket {
         Ok((connection, dialled))
     }
 
-    pub async fn dial(&self, peer: &Locator) -> io::Result<Connection> {
+    /// For somebody with `reach`. It returns the peer's own too.
+    pub async fn dial(&self, peer: &Locator, reach: Reach) -> io::Result<(Connection, Reach)> {
         let key = BASE32_NOPAD.decode(peer.designator.to_uppercase().as_bytes()).ok();
         let key = key
             .and_then(|key| key.try_into().ok())
@@ -160,11 +164,12 @@ impl WebSocket {
         }
         let text = peer.hints.get("url").ok_or_else(|| problem("it has no url hint"))?;
         let url = Url::parse(text)?;
-        let permit = |address: SocketAddr| match (self.may_dial)(address.ip()) {
+        let permit = |address: SocketAddr| match (self.may_dial)(address.ip(), reach) {
             true => permit_plaintext(self.allow_plaintext || url.secure, address),
             false => Err(problem(format!("the dial policy forbids {address}"))),
         };
         let stream = super::connect(&url.host, url.port, permit).await?;
+        let reach = Scope::reach(stream.peer_addr()?.ip());
         let stream = if url.secure {
             let name = ServerName::try_from(url.host).map_err(problem)?;
             Either::Left(unless_exiting(|| self.connector.connect(name, stream)).await?)
@@ -177,7 +182,7 @@ impl WebSocket {
         let challenge = Syrup::record(CHALLENGE, [Syrup::Bytes(random_bytes().into())]);
         send(&mut connection, challenge.clone()).await?;
         match Envelope::from_syrup(&receive(&mut connection).await?) {
-            Some(answer) if key.has_signed(&challenge, &answer.signature) => Ok(connection),
+            Some(answer) if key.has_signed(&challenge, &answer.signature) => Ok((connection, reach)),
             _ => Err(problem("whoever answered does not hold its key")),
         }
     }

@@ -3,7 +3,8 @@
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use futures_util::FutureExt;
-use grano_vat::{Error, ErrorKind, Result};
+use grano_runtime::Scope;
+use grano_vat::{Error, ErrorKind, Reach, Result};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::OwnedSemaphorePermit,
@@ -87,6 +88,7 @@ impl Endpoint {
         via: Netlayer,
     ) -> io::Result<()> {
         stream.set_nodelay(true)?;
+        let reach = Scope::reach(stream.peer_addr()?.ip());
         let (mut connection, ours) = match (via, &self.testing_tcp) {
             (Netlayer::TestingTcp, Some(tcp)) => (tcp.frame(stream), &tcp.locator),
             _ => self.websocket.accept(stream).await?,
@@ -103,29 +105,33 @@ impl Endpoint {
         if is_trusted && let Err(why) = directory.admit(&locator, hello.key.id()) {
             return Err(problem(self.turn_away(connection, slot, Refusal::ByUs(why.into()))));
         }
-        let handshake = Handshake { key, hello, locator, is_trusted, reply };
+        let handshake = Handshake { key, hello, locator, is_trusted, reach, reply };
         Session::start(&self, &mut directory, handshake, connection, slot);
         Ok(())
     }
 
-    /// A session that is known to reach `peer`, dialled if need be.
-    pub(crate) async fn session_with(self: &Arc<Self>, peer: &Locator) -> Result<Arc<Handle>> {
+    /// A session that is known to reach `peer`, dialled if need be, but no further inside than whoever has named it.
+    pub(crate) async fn session_with(self: &Arc<Self>, peer: &Locator, reach: Reach) -> Result<Arc<Handle>> {
         let dial = {
             let mut directory = self.directory.lock();
             if let Some(session) = directory.trusted(peer) {
                 return Ok(session);
             }
-            directory.dials.entry(peer.to_string()).or_insert_with(|| self.start_dial(peer.clone())).clone()
+            directory
+                .dials
+                .entry((peer.to_string(), reach))
+                .or_insert_with(|| self.start_dial(peer.clone(), reach))
+                .clone()
         };
         dial.await
     }
 
-    fn start_dial(self: &Arc<Self>, peer: Locator) -> Dial {
+    fn start_dial(self: &Arc<Self>, peer: Locator, reach: Reach) -> Dial {
         let endpoint = self.clone();
         let task = self.spawn(async move {
-            let outcome = timeout(HANDSHAKE_TIME, endpoint.dial(&peer)).await;
+            let outcome = timeout(HANDSHAKE_TIME, endpoint.dial(&peer, reach)).await;
             let mut directory = endpoint.directory.lock();
-            directory.dials.remove(&peer.to_string());
+            directory.dials.remove(&(peer.to_string(), reach));
             directory.hellos.remove(&peer.name());
             let outcome = outcome.unwrap_or_else(|_| Err(problem("it did not answer in time")));
             outcome.map_err(|error| format!("cannot reach {peer}: {error}"))
@@ -139,7 +145,7 @@ impl Endpoint {
 
     /// A refusal usually means that the peer's own dial crossed ours, so look again before giving up. It may
     /// also mean that the peer speaks the other dialect.
-    async fn dial(self: &Arc<Self>, peer: &Locator) -> io::Result<Arc<Handle>> {
+    async fn dial(self: &Arc<Self>, peer: &Locator, reach: Reach) -> io::Result<Arc<Handle>> {
         let (mut refusal, usual) = (String::new(), self.config.dialect);
         let other = if usual == Dialect::Draft { Dialect::Current } else { Dialect::Draft };
         for (dialect, is_repeat) in [(usual, false), (usual, true), (usual, true), (other, false)] {
@@ -150,7 +156,7 @@ impl Endpoint {
                 }
                 directory.claiming(peer).next().is_some()
             };
-            match self.greet(peer, is_claimed || is_repeat, dialect).await? {
+            match self.greet((peer, reach), is_claimed || is_repeat, dialect).await? {
                 Ok(session) => return Ok(session),
                 Err(why) if dialect == usual => refusal = why,
                 Err(_) => {}
@@ -184,19 +190,19 @@ impl Endpoint {
     /// One connection and one hello. A peer that already has a session with us takes a second under our alias.
     async fn greet(
         self: &Arc<Self>,
-        peer: &Locator,
+        (peer, reach): (&Locator, Reach),
         as_alias: bool,
         dialect: Dialect,
     ) -> io::Result<Result<Arc<Handle>, String>> {
         let slot = self.outbound_slot().await?;
         let (key, lost) = (KeyPair::generate().in_dialect(dialect), CancellationToken::new());
         self.directory.lock().hellos.insert(peer.name(), (key.public().id(), lost.clone()));
-        let (mut connection, ours) = match (peer.transport.as_str(), &self.testing_tcp) {
+        let ((mut connection, reach), ours) = match (peer.transport.as_str(), &self.testing_tcp) {
             (websocket::TRANSPORT, _) => {
                 let ours = if as_alias { &self.websocket.alias } else { &self.websocket.locator };
-                (self.websocket.dial(peer).await?, ours)
+                (self.websocket.dial(peer, reach).await?, ours)
             }
-            (testing_tcp::TRANSPORT, Some(tcp)) => (tcp.dial(peer).await?, &tcp.locator),
+            (testing_tcp::TRANSPORT, Some(tcp)) => ((tcp.dial(peer).await?, Reach::Loopback), &tcp.locator),
             _ => return Err(problem("that netlayer is not enabled here")),
         };
         connection.send(Op::Hello(Hello::new(&key, ours).into())).await?;
@@ -208,7 +214,7 @@ impl Endpoint {
                 Refusal::ByUs("the hello is in another dialect".into())
             }
             Some(Ok((hello, locator))) if locator.is_same_peer(peer) => {
-                let handshake = Handshake { key, hello, locator, is_trusted: true, reply: None };
+                let handshake = Handshake { key, hello, locator, is_trusted: true, reach, reply: None };
                 return Ok(Ok(Session::start(self, &mut directory, handshake, connection, slot)));
             }
             Some(Ok(_)) => Refusal::ByUs("the hello names another peer than the one dialled".into()),

@@ -228,7 +228,7 @@ async fn withdraw(endpoint: Arc<Endpoint>, gifter: Arc<Handle>, give: Give) -> R
         let is_by_recipient = give.receiver == gifter.key.public();
         endpoint.gifts.withdraw(&give, is_by_recipient, responder, &gifter.budget);
     } else {
-        let exporter = endpoint.session_with(&give.exporter).await?;
+        let exporter = endpoint.session_with(&give.exporter, gifter.reach).await?;
         exporter.command(Command::Withdraw { give: give.into(), gifter, responder });
     }
     // Endo waits for ever for a deposit that never comes.

@@ -74,6 +74,7 @@ struct Handshake {
     pub hello: Box<Hello>,
     pub locator: Locator,
     pub is_trusted: bool,
+    pub reach: grano_vat::Reach,
     /// Our own hello, if we were called and so have not sent it yet.
     pub reply: Option<Hello>,
 }
@@ -113,7 +114,7 @@ impl Session {
     fn start(
         endpoint: &Arc<Endpoint>,
         directory: &mut Directory,
-        Handshake { key, hello, locator, is_trusted, reply }: Handshake,
+        Handshake { key, hello, locator, is_trusted, reach, reply }: Handshake,
         Connection { incoming, outgoing, has_pings }: Connection,
         slot: OwnedSemaphorePermit,
     ) -> Arc<Handle> {
@@ -126,6 +127,7 @@ impl Session {
             location: hello.location,
             is_dialled: reply.is_none(),
             is_trusted,
+            reach,
             is_admitted: watch::Sender::new(reply.is_none().then_some(true)),
             budget: Budget::new(&endpoint.config, endpoint.bytes_used.clone()),
             sizes: Default::default(),

@@ -2,6 +2,7 @@
 
 use grano_wire::{Contact, Error, GuardId, PartyId, Payload, Probe, PublicKey, Result, Time};
 
+use crate::Reach;
 use crate::allowance::{Claim, Room};
 use crate::duty::Duty;
 use crate::errors::link_ended;
@@ -13,7 +14,9 @@ use crate::node::endpoint::Endpoint;
 impl<H: Host> Endpoint<H> {
     /// A handle to the root object of peer `host` on `node`, which is dialled if need be.
     pub fn root_of(&mut self, peer: PeerId, node: &Contact, host: PublicKey) -> Result<H::Cap> {
-        self.with_node(node.key, &node.hints.join(" "), None, |link| link?.root_of(peer, host))
+        let (reach, hints) = Reach::of_contact(node);
+        let hints = Vec::from_iter(hints).join(" ");
+        self.with_node(node.key, &hints, (None, reach), |link| link?.root_of(peer, host))
     }
 
     /// Asks to be told once none of a guard's messages can start. Returns whether all have been written. Unless it

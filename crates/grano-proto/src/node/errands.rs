@@ -91,8 +91,9 @@ impl<H: Host> Endpoint<H> {
 
     /// After an error, its promise has been broken.
     pub(super) fn present(&mut self, mut gift: Box<Redeem<H>>) -> Result<()> {
-        let (hints, sponsor) =
-            (take(&mut gift.hints), gift.giver.as_ref().map(|giver| (giver.link, giver.reach)));
+        let hints = take(&mut gift.hints);
+        let sponsor =
+            gift.giver.as_ref().map_or((None, crate::Reach::Loopback), |it| (Some(it.link), it.reach));
         let failed = self.with_node(gift.node, &hints, sponsor, |link| {
             match link.and_then(|link| Ok((link.session_with(gift.holder, gift.host)?, link))) {
                 Ok((s, link)) => {
@@ -109,7 +110,7 @@ impl<H: Host> Endpoint<H> {
     }
 
     fn ask_maker(&mut self, AskMaker { name, hints, sharer, sponsor, mut gate }: AskMaker<H::Gate>) {
-        let asked = self.with_node(name.maker, &hints, Some(sponsor), |link| {
+        let asked = self.with_node(name.maker, &hints, (Some(sponsor.0), sponsor.1), |link| {
             link.map(|link| gate.take().into_iter().for_each(|gate| link.hold_gate(gate, name, sharer)))
         });
         if let Some((gate, error)) = gate.zip(asked.err()) {

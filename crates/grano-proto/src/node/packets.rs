@@ -1,6 +1,6 @@
 //! What a transport asks of its links.
 
-use grano_wire::{Beacon, CERTIFICATE_DOMAIN, Contact, Error, Pulse, Result};
+use grano_wire::{Beacon, CERTIFICATE_DOMAIN, Contact, Error, PublicKey, Pulse, Result};
 
 use crate::Reach;
 use crate::host::Host;
@@ -139,6 +139,15 @@ impl<H: Host> Endpoint<H> {
     /// How far inside one of its [hints](Self::contact) may lead.
     pub fn reach_of(&mut self, link: LinkId, hint: &str) -> Reach {
         self.on(link.key, |it| it.dial.hints.of(&it.hints, hint).max(it.dial.reach)).unwrap_or_default()
+    }
+
+    /// How far inside a node has shown itself to be, by any link that is still known.
+    pub fn reach_of_node(&mut self, node: PublicKey) -> Reach {
+        if node == self.node.key {
+            return Reach::Loopback;
+        }
+        let links = self.node.directory.lock().links_to(node);
+        links.into_iter().filter_map(|link| self.on(link, |it| it.dial.reach)).max().unwrap_or_default()
     }
 
     /// The last batch through which the other side has acknowledged everything, and the last that was sealed.

@@ -5,7 +5,7 @@ use std::net::{IpAddr, TcpStream, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use grano_vat::{PublicKey, SecretKey};
+use grano_vat::{PublicKey, Reach, SecretKey};
 
 use super::tls::{Tls, proven_key};
 
@@ -14,19 +14,19 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 const AT_ONCE: usize = 16;
 
 /// Asks who is there, under a key that is used for nothing else.
-pub struct Identifier(Arc<dyn Fn(IpAddr) -> bool + Send + Sync>);
+pub struct Identifier(Arc<dyn Fn(IpAddr, Reach) -> bool + Send + Sync>);
 
 impl Identifier {
     /// It dials only the addresses that pass `may_dial`, which may block.
-    pub fn new(may_dial: impl Fn(IpAddr) -> bool + Send + Sync + 'static) -> Self {
+    pub fn new(may_dial: impl Fn(IpAddr, Reach) -> bool + Send + Sync + 'static) -> Self {
         Self(Arc::new(may_dial))
     }
 
     /// Calls `found` from another thread, or drops it if no node answers.
-    pub fn identify(&self, hint: String, found: impl FnOnce(PublicKey) + Send + 'static) {
+    pub fn identify(&self, hint: String, reach: Reach, found: impl FnOnce(PublicKey) + Send + 'static) {
         let may_dial = self.0.clone();
         if Arc::strong_count(&may_dial) <= AT_ONCE + 1 {
-            let work = move || identify(&hint, &*may_dial).map(found);
+            let work = move || identify(&hint, &|ip| may_dial(ip, reach)).map(found);
             let _ = std::thread::Builder::new().name("grano-identify".into()).spawn(work);
         }
     }

@@ -13,6 +13,7 @@ use crate::gate::tenure::Tenure;
 use crate::gate::{Gate, GateSpec, Gates};
 use crate::membrane::restore::{Past, Place};
 use crate::peer::Peer;
+use crate::turn::Caller;
 
 /// The keepsake of an object that its key brings back at any home, with its lasting name.
 #[derive(Clone)]
@@ -229,7 +230,7 @@ impl Holders {
             let hers =
                 self.neighbours.split_off(self.neighbours.partition_point(|it| it.holder.id < holder.id));
             holder.follow_move(
-                self.host.key,
+                Caller { node: self.host.vat.key(), peer: self.host.key },
                 address,
                 hers.into_iter().filter_map(Parked::into_lane).collect(),
             );

@@ -11,11 +11,12 @@ use crate::call::{Awaits, Message, Promise, Recipient, Resolver, Responder};
 use crate::cap::{Cap, Kind, Remote, Session};
 use crate::flat::Section;
 use crate::peer::Peer;
+use crate::turn::Caller;
 use crate::vat::{Tables, Vat};
 use crate::wait::{either, until};
 
 /// Shows a holder's passes to this host, at the address that it has given.
-pub type Follow = fn(holder: Arc<Peer>, host: PublicKey, address: &[u8], Vec<MovedLane>);
+pub type Follow = fn(holder: Arc<Peer>, host: Caller, address: &[u8], Vec<MovedLane>);
 
 /// See [`Vat::know_fleet`].
 pub(crate) type Fleet = Box<dyn Fn(&PublicKey) -> bool + Send + Sync>;
@@ -79,7 +80,7 @@ impl Vat {
 }
 
 impl Peer {
-    pub(super) fn follow_move(self: &Arc<Self>, host: PublicKey, address: &[u8], lanes: Vec<MovedLane>) {
+    pub(super) fn follow_move(self: &Arc<Self>, host: Caller, address: &[u8], lanes: Vec<MovedLane>) {
         let follow = *self.vat.follow.lock();
         if let Some(follow) = follow {
             follow(self.clone(), host, address, lanes);
@@ -228,7 +229,7 @@ impl Session {
         move || {
             let lanes = lanes.into_iter().map(|lane| session.take_back(lane, &guards)).collect();
             drop(owed);
-            session.local.follow_move(session.remote, &address, lanes);
+            session.local.follow_move(Caller { node: session.node, peer: session.remote }, &address, lanes);
         }
     }
 

@@ -367,10 +367,12 @@ impl Node {
     /// Lets its opens ask whoever has inherited an address.
     fn install_identifier(&self, policy: DialPolicy) {
         let own = self.contact().hints;
-        let identifier = grano_runtime::Identifier::new(move |ip| policy.filter(&own)(ip));
-        let _ = tickets::Routes::of(self.raw()).identify.set(Box::new(move |hint| {
+        let identifier = grano_runtime::Identifier::new(move |ip, reach| {
+            policy.filter(&own)(ip) && policy.lends(reach, ip)
+        });
+        let _ = tickets::Routes::of(self.raw()).identify.set(Box::new(move |hint, reach| {
             let (found, key) = tokio::sync::oneshot::channel();
-            identifier.identify(hint.to_owned(), |key| _ = found.send(key));
+            identifier.identify(hint.to_owned(), reach, |key| _ = found.send(key));
             Box::pin(async { key.await.ok() })
         }));
     }

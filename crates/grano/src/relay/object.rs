@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use grano_runtime::Driver;
 use grano_transport::relay::{Limits, Pass, Switchboard};
-use grano_vat::{Error, PublicKey, turn};
+use grano_vat::{Error, PublicKey, Reach, turn};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -53,7 +53,7 @@ pub(crate) struct Premises(Arc<OnceLock<Arc<Network>>>);
 
 struct Network {
     switchboard: Arc<Mutex<Switchboard>>,
-    may_dial: Box<dyn Fn(IpAddr) -> bool + Send + Sync>,
+    may_dial: Box<dyn Fn(IpAddr, Reach) -> bool + Send + Sync>,
     lookups: Arc<Semaphore>,
 }
 
@@ -97,13 +97,14 @@ impl Relay {
     /// Gives the caller's node a path to each address of another node, and returns their labels.
     pub async fn dial(&self, node: [u8; 32], hints: Vec<String>) -> Result<Vec<[u8; 16]>> {
         let (guest, mut labels) = (calling_node()?, Vec::new());
+        let reach = self.peer.raw().vat().links().reach_of_node(guest);
         let mut problem = Error::failed("the node has no address");
         let found =
             join_all(hints.into_iter().take(MAX_ADDRESSES).map(|hint| self.network.resolve(hint))).await;
         let found: Vec<_> =
             found.into_iter().flat_map(|it| it.map_err(|why| problem = why)).flatten().collect();
         for address in found {
-            if !(self.network.may_dial)(address.ip()) {
+            if !(self.network.may_dial)(address.ip(), reach) {
                 // What a name resolves to inside is not for the guest to know.
                 problem = Error::failed("the relay's dial policy does not allow the node's address");
             } else if labels.len() < MAX_ADDRESSES {

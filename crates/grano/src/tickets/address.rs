@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use grano_vat::{Contact, PublicKey};
+use grano_vat::{Contact, PublicKey, Reach};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,18 @@ impl Address {
             *recent = Some(self.clone());
         }
         self
+    }
+
+    /// As it must be kept if it has come from a node with this reach.
+    pub fn confined(&self, reach: Reach) -> Self {
+        let confine = |contacts: &[Contact]| contacts.iter().map(|it| reach.confine(it)).collect();
+        Self { nodes: confine(&self.nodes), seeds: confine(&self.seeds) }.shared()
+    }
+
+    /// Whether looking here tries all that looking at `other` would.
+    pub fn covers(&self, other: &Self) -> bool {
+        (self.nodes.len(), self.seeds.len()) == (other.nodes.len(), other.seeds.len())
+            && self.everyone().zip(other.everyone()).all(|(own, other)| Reach::covers(own, other))
     }
 
     pub fn everyone(&self) -> impl Iterator<Item = &Contact> {

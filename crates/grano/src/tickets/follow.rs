@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use grano_vat::{Contact, Vat};
+use grano_vat::{Contact, Reach, Vat};
 
 use super::address::{Address, Notice, Written, contacts};
 use super::requests::{is_removed_call, request};
@@ -36,19 +36,23 @@ pub(super) async fn ask_around(peer: &Peer, ticket: &Ticket, known: Vec<Address>
         known.iter().flat_map(|it| it.nodes.iter().filter(answers).chain(&*it.seeds)).cloned().collect();
     next.extend(routes.seeds());
 
-    let (mut asked, mut asking) = (HashSet::new(), FuturesUnordered::new());
+    let (mut asked, mut asking) = (Vec::new(), FuturesUnordered::new());
     let silent = known.iter().flat_map(Address::everyone).filter(|node| !answers(node));
-    let hints = silent.flat_map(|node| node.hints.iter().map(|hint| (node.key, hint.clone())));
-    for (former, hint) in hints.take(MAX_ASKED).collect::<Vec<_>>() {
-        let Some(identity) = routes.who_answers_at(&hint, vat.now()) else { continue };
+    let hints = silent.flat_map(|node| {
+        let (reach, hints) = Reach::of_contact(node);
+        hints.map(move |hint| (node.key, hint.to_owned(), reach))
+    });
+    for (former, hint, reach) in hints.take(MAX_ASKED).collect::<Vec<_>>() {
+        let Some(identity) = routes.who_answers_at(&hint, reach, vat.now()) else { continue };
         let heir = move |key: Option<_>| {
-            Some(vec![Contact { key: key.filter(|it| *it != former)?, hints: vec![hint] }])
+            Some(vec![reach.confine(&Contact { key: key.filter(|it| *it != former)?, hints: vec![hint] })])
         };
         asking.push(identity.map(heir).left_future());
     }
     loop {
         for node in next {
-            if asked.len() < MAX_ASKED && asked.insert(node.clone()) {
+            if asked.len() < MAX_ASKED && !asked.iter().any(|it| Reach::covers(it, &node)) {
+                asked.push(node.clone());
                 asking.push(ask(peer, ticket, node, &found).right_future());
             }
         }
@@ -91,8 +95,9 @@ pub(super) async fn ask(
         () = peer.sleep(FOR_ANSWER) => return None,
     };
     let (signed, others): Whereabouts = answer.and_then(data::decode).ok()?;
+    let reach = peer.raw().vat().links().reach_of_node(node.key);
     if let Some(notice) = signed.and_then(|it| Notice::check(&it)).filter(|it| it.host == ticket.host().0) {
-        found(notice);
+        found(Notice { address: notice.address.confined(reach), ..notice });
     }
-    Some(contacts(others).collect())
+    Some(contacts(others).map(|it| reach.confine(&it)).collect())
 }

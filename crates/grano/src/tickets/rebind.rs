@@ -15,6 +15,7 @@ use super::requests::{BIND, BINDER, is_unserved, request};
 use super::ticket::Secret;
 use super::{Routes, Ticket};
 use crate::Peer;
+use grano_vat::turn::Caller;
 
 /// For how long a holder's messages wait for a node that serves their host.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -48,8 +49,14 @@ struct Rebinding {
 pub(crate) type Forwarding = (Address, Option<PublicKey>);
 
 /// See [`grano_vat::Follow`].
-pub(super) fn follow(holder: Arc<grano_vat::Peer>, host: PublicKey, address: &[u8], lanes: Vec<MovedLane>) {
+pub(super) fn follow(
+    holder: Arc<grano_vat::Peer>,
+    Caller { node, peer: host }: Caller,
+    address: &[u8],
+    lanes: Vec<MovedLane>,
+) {
     let Ok((address, leaving)) = postcard::from_bytes::<Forwarding>(address) else { return };
+    let address = address.confined(holder.vat().links().reach_of_node(node));
     let (routes, host) = (Routes::of(holder.vat()), Ticket::at(address, host, Secret([0; 32])));
     let peer = Peer::from_raw(holder.clone());
     let succession = leaving.map(|leaving| routes.succession(&peer, &host, leaving));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
-use grano_vat::{Contact, LinkId, PublicKey, Time, Vat};
+use grano_vat::{Contact, LinkId, PublicKey, Reach, Time, Vat};
 use parking_lot::{Mutex, RwLock};
 
 use super::Ticket;
@@ -23,7 +23,7 @@ const IDENTIFY_AGAIN: Duration = Duration::from_secs(5);
 
 type Identity = BoxFuture<'static, Option<PublicKey>>;
 /// Finds the key of whichever node answers at a hint.
-type Identify = Box<dyn Fn(&str) -> Identity + Send + Sync>;
+type Identify = Box<dyn Fn(&str, Reach) -> Identity + Send + Sync>;
 
 #[derive(Default)]
 pub(crate) struct Routes {
@@ -35,7 +35,7 @@ pub(crate) struct Routes {
     pub fleet_seeds: RwLock<Vec<Contact>>,
     pub identify: OnceLock<Identify>,
     pub(super) background: super::rebind::Background,
-    identities: Mutex<HashMap<String, (Time, Shared<Identity>)>>,
+    identities: Mutex<HashMap<(String, Reach), (Time, Shared<Identity>)>>,
     pub(super) turnstiles: Turnstiles,
     pub(super) vacancies: Vacancies,
     pub(super) successions: Successions,
@@ -89,12 +89,12 @@ impl Routes {
         remember(&mut self.moved.write(), (ticket.host(), ticket.address().clone()), news);
     }
 
-    pub(super) fn who_answers_at(&self, hint: &str, now: Time) -> Option<Shared<Identity>> {
-        let mut identities = self.identities.lock();
-        if identities.get(hint).is_none_or(|(asked, _)| now - *asked > IDENTIFY_AGAIN) {
-            remember(&mut identities, hint.to_owned(), Some((now, self.identify.get()?(hint).shared())));
+    pub(super) fn who_answers_at(&self, hint: &str, reach: Reach, now: Time) -> Option<Shared<Identity>> {
+        let (mut identities, place) = (self.identities.lock(), (hint.to_owned(), reach));
+        if identities.get(&place).is_none_or(|(asked, _)| now - *asked > IDENTIFY_AGAIN) {
+            remember(&mut identities, place.clone(), Some((now, self.identify.get()?(hint, reach).shared())));
         }
-        Some(identities[hint].1.clone())
+        Some(identities[&place].1.clone())
     }
 
     /// The link to the node that last opened this ticket, if a keeper could take that node's place.

@@ -58,6 +58,12 @@ impl Ticket {
         &self.address
     }
 
+    /// For one that another node has sent, and that the program has not chosen to open.
+    #[cfg(feature = "ledger")]
+    pub(crate) fn confined(self, reach: grano_vat::Reach) -> Self {
+        Self { address: self.address.confined(reach), ..self }
+    }
+
     /// The name under which the host lists and revokes this ticket.
     pub fn grant_id(&self) -> GrantId {
         self.secret.digest().0

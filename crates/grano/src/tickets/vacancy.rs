@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select_all;
-use grano_vat::{Cap, Contact, PublicKey, Result};
+use grano_vat::{Cap, Contact, PublicKey, Reach, Result};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -85,7 +85,10 @@ fn pause_for(peer: &Peer, node: &Contact) -> Duration {
 /// Who serves the ticket's host, as far as `node` knows.
 pub(super) async fn server_named_by(peer: &Peer, ticket: &Ticket, node: &Contact) -> Result<Option<Contact>> {
     let named = peer.raw().root_of(node, node.key).call(served_by_call(ticket)).await;
-    Ok(named.and_then(data::decode::<Option<_>>)?.map(|(key, hints)| Contact { key: PublicKey(key), hints }))
+    let Some((key, hints)) = named.and_then(data::decode)? else { return Ok(None) };
+    let reach = peer.raw().vat().links().reach_of_node(node.key);
+    let named = reach.confine(&Contact { key: PublicKey(key), hints });
+    Ok(Some(ticket.nodes().iter().find(|it| Reach::covers(it, &named)).cloned().unwrap_or(named)))
 }
 
 /// Shows the ticket to a keeper, once the node that last opened it has fallen silent. Its link ends only seconds later.

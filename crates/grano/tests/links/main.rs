@@ -8,6 +8,8 @@ mod nameserver;
 #[cfg(feature = "ledger")]
 mod nat;
 #[cfg(feature = "ledger")]
+mod reach;
+#[cfg(feature = "ledger")]
 mod relays;
 mod routes;
 mod support;

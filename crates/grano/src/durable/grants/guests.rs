@@ -3,7 +3,7 @@
 //! They do not stop the post, which is owed once it is saved. They end the alarms that its method sets, and go on with
 //! the posts that it sends.
 
-use grano_vat::{Error, Gates, Result};
+use grano_vat::{Error, Gates, Reach, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{RemoteParent, SavedAccess};
@@ -23,6 +23,11 @@ pub(in crate::durable) struct Guests {
 }
 
 impl Guests {
+    /// As they must be kept if they have come from a node with this reach.
+    pub fn confined(self, reach: Reach) -> Self {
+        Self { grants: self.grants.into_iter().map(|it| it.confined(reach)).collect(), ..self }
+    }
+
     /// `None` if there are too many.
     pub fn if_few(self) -> Option<Self> {
         (self.grants.len() <= MOST_GUESTS).then_some(self)

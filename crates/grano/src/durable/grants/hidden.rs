@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use super::Stored;
 use super::open::unknown;
-use super::remote::{Probe, has_ended};
+use super::remote::{Probe, has_ended, reach_of_caller};
 use crate::durable::grants::record::{GrantRecord, Hidden};
 use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::node_bootstrap::arguments;
@@ -48,7 +48,8 @@ pub(in crate::durable) async fn offer_of_host(holder: &Peer, reference: Cap, row
     if offer.bytes.len() > MAX_VOUCHER {
         return Err(Error::failed("the ticket that this reference's host has offered is too long"));
     }
-    Ok(Offer { ticket: data::decode::<String>(offer)?.parse()?, unwritten })
+    let reach = holder.raw().vat().links().reach_of_node(object.node);
+    Ok(Offer { ticket: data::decode::<String>(offer)?.parse::<Ticket>()?.confined(reach), unwritten })
 }
 
 impl Offer {
@@ -116,10 +117,11 @@ impl Tenant {
 async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
     let invalid = |why: String| Error::new(ErrorKind::Invalid, why);
     let holder = String::from_utf8_lossy(arguments::<1>(&call)?[0]).into_owned();
-    let named = holder.parse::<Ticket>()?.host();
-    if holder.len() > MAX_VOUCHER || turn::caller().is_some_and(|caller| caller.peer != named) {
+    let named = holder.parse::<Ticket>()?;
+    if holder.len() > MAX_VOUCHER || turn::caller().is_some_and(|caller| caller.peer != named.host()) {
         return Err(invalid("a reference is saved only for the tenant that asks".into()));
     }
+    let holder = named.confined(reach_of_caller(&tenant.services().core)).to_string();
     let live =
         call.caps.pop().ok_or_else(|| invalid("no reference came with the call".into()))?.settled().await?;
     tenant.services().check_may_save()?;

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bars::Saving;
 use super::open::unknown;
-use super::remote::RemoteParent;
+use super::remote::{RemoteParent, reach_of_caller};
 use super::{OneMethod, Stored, has_ended};
 use crate::data;
 use crate::durable::leadership::group::Tenant;
@@ -183,7 +183,8 @@ impl Tenant {
         let findings = match &question {
             Question::KeepStub(stub) => {
                 let caller = turn::caller().map(|it| it.peer);
-                return encode(&self.keep_stub(&term, GrantId(subject), stub.clone(), caller).await?);
+                let stub = stub.clone().confined(reach_of_caller(&term.core));
+                return encode(&self.keep_stub(&term, GrantId(subject), stub, caller).await?);
             }
             Question::IsBarred(saving) => {
                 let is_barred = saving.is_barred_at(&term, self.space)?;

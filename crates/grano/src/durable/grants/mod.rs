@@ -47,7 +47,9 @@ use self::listing::Stored;
 pub use self::mint::{Decided, Grant, Mint, Undecided};
 pub(super) use self::parents::Parents;
 pub(super) use self::quota::Root;
-pub(super) use self::remote::{RemoteParent, Signet, TenantsNotary, answer_holder, has_ended};
+pub(super) use self::remote::{
+    RemoteParent, Signet, TenantsNotary, answer_holder, has_ended, reach_of_caller,
+};
 pub(super) use self::reshares::{Wanted, all_reshares, reshares};
 pub(super) use self::saved_access::{OldAccess, SavedAccess};
 pub(super) use self::suspension::suspended;

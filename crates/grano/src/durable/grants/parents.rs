@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use grano_vat::{Error, ErrorKind, Gate, Gates, MAX_GATES, Proof, Result};
+use grano_vat::{Error, ErrorKind, Gate, Gates, MAX_GATES, Proof, Reach, Result, Vat};
 use serde::{Deserialize, Serialize};
 
 use super::SavedAccess;
@@ -50,7 +50,7 @@ impl Tenant {
                 Some(name) => self.ask_maker(name).await?,
                 None => remote::vouch(&self.services().core, gate).await?,
             };
-            access.add_remote(voucher, gate, proof);
+            access.add_remote(voucher, gate, proof, &term.core);
         }
         Ok(access)
     }
@@ -60,7 +60,7 @@ impl Tenant {
         let (mut access, others) = self.local_access(term, gates)?;
         for (gate, proof) in others {
             let voucher = Some(gate.voucher()?).filter(|it| !it.is_empty()).ok_or_else(only_in_memory)?;
-            access.add_remote(records::from_bytes(&voucher)?, gate, proof);
+            access.add_remote(records::from_bytes(&voucher)?, gate, proof, &term.core);
         }
         Ok(access)
     }
@@ -107,12 +107,13 @@ impl SavedAccess {
         }
     }
 
-    fn add_remote(&mut self, voucher: Voucher, gate: &Gate, proof: Proof) {
+    fn add_remote(&mut self, voucher: Voucher, gate: &Gate, proof: Proof, core: &Arc<Vat>) {
         // A maker could answer for a gate of its own with a voucher that it has had from another.
         if proof == Proof::Proven && gate.held_as().is_none_or(|name| voucher.is_from(name.maker)) {
             add_once(&mut self.proven, voucher.parent.key());
         }
-        add_once(&mut self.parents.remote, voucher.parent);
+        let reach = gate.held_as().map_or(Reach::Loopback, |name| core.links().reach_of_node(name.maker));
+        add_once(&mut self.parents.remote, voucher.parent.confined(reach));
     }
 }
 

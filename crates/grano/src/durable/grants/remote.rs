@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use grano_vat::wire::{GateId, GateName, MAX_VOUCHER, VOUCH_DOMAIN};
 use grano_vat::{
-    Call, Cap, Contact, Error, ErrorKind, Gate, Gates, Method, Notary, Payload, Proof, PublicKey, Result,
-    SecretKey, Servant, Signature, Vat,
+    Call, Cap, Contact, Error, ErrorKind, Gate, Gates, Method, Notary, Payload, Proof, PublicKey, Reach,
+    Result, SecretKey, Servant, Signature, Vat,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,11 @@ impl RemoteParent {
         self.address.nodes.iter().any(|it| it.key == node)
     }
 
+    /// As it must be kept if it has come from a node with this reach.
+    pub fn confined(self, reach: Reach) -> Self {
+        Self { address: self.address.confined(reach), ..self }
+    }
+
     /// It opens nothing. It only lets the search for a ticket's host find this one's.
     pub fn ticket(&self) -> Ticket {
         let secret = Secret([self.id, self.seal].as_flattened().try_into().expect("two halves"));
@@ -102,6 +107,11 @@ impl Signet {
     pub fn vouch(&self, GrantKey { host, id }: GrantKey, address: Address) -> RemoteParent {
         RemoteParent { host, id: id.0, seal: self.seal(id), address }
     }
+}
+
+/// How far inside the node is whose message is being served.
+pub(in crate::durable) fn reach_of_caller(core: &Arc<Vat>) -> Reach {
+    grano_vat::turn::caller().map_or(Reach::Loopback, |caller| core.links().reach_of_node(caller.node))
 }
 
 /// The grant that a gate of this node stands for.

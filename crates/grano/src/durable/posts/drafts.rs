@@ -13,7 +13,7 @@ use super::receipts::Receipt;
 use super::restored::Echo;
 use super::rows::{Alarm, AlarmId, Behalf, Content, Setter, Setting};
 use super::{Millis, failures, fitness, invalid, keyed, millis};
-use crate::durable::grants::{Guests, SavedAccess};
+use crate::durable::grants::{Guests, SavedAccess, reach_of_caller};
 use crate::durable::objects::outbox::Outbox;
 use crate::durable::records;
 use crate::durable::saved_refs::Pin;
@@ -114,7 +114,9 @@ impl Desk {
         (self.is_for_post, self.past) = (true, past);
         self.guests = match behalf {
             Behalf::Own => Some(Guests::default()),
-            Behalf::Guests(guests) => guests.if_few(),
+            Behalf::Guests(guests) => {
+                guests.if_few().map(|it| it.confined(reach_of_caller(&self.outbox.term.core)))
+            }
             Behalf::Unknown => None,
         };
     }
