@@ -12,6 +12,6 @@ The runtime can still refuse a `send`, as past 100,000 alarms or in a race with 
 
 **Tests.** `a_guests_payment_sets_its_payees_alarm_and_neither_of_them_mints`, `a_bot_calls_in_her_name_but_sets_no_alarm_that_would_outlast_its_own_guest`, `a_payment_whose_method_fails_as_its_alarm_is_refused_is_undone_and_refunded`, and the others in `posts/guests.rs`.
 
-**Cost.** Ten bytes in each alarm. An alarm that a post sets outlasts the guest who prompted that post, which is 3.950.
+**Cost.** Ten bytes in each alarm. An alarm that a post sets outlasts the guest who prompted that post, which was [3.950](3.950-deputys-alarm-outlasts-revocation.md).
 
 **Still open for bots and listeners.** At first their calls could set alarms too. Those outlasted the share that they were serving, which a model reviewing the change judged worse than a loud refusal, so that half was undone. They can ask `user()`. A fix needs their gates to travel with the call, as claimed ones.

@@ -28,9 +28,12 @@ async fn is_dialled(gifter: &str, exporter: &str) -> bool {
     let receiver = party(PLACES[2], DialPolicy::Auto).await;
     let gift = receiver.ocapn.open::<Bot>(&gifter.ocapn.publish(&bot)).take().await.unwrap().unwrap();
     let read = gift.read().await.inspect_err(|why| assert!(why.message().contains("dial policy"), "{why}"));
+    // A gifter may relay instead.
+    let is_dialled = exporter.ocapn.stats().sessions > 1;
+    assert!(read.is_ok() || !is_dialled);
     // What it opens itself leads anywhere.
     receiver.ocapn.open::<Doc>(&sturdy).await.unwrap();
-    read.is_ok()
+    is_dialled
 }
 
 #[tokio::test]

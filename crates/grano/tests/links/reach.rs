@@ -53,10 +53,6 @@ fn for_all_places(is_dialled: impl AsyncFn(&'static str, &'static str, usize) ->
     });
 }
 
-fn is_answered(outcome: Result<()>) -> bool {
-    outcome.inspect_err(|why| assert_eq!(why.kind(), ErrorKind::NotDelivered, "{why}")).is_ok()
-}
-
 #[test]
 fn a_host_that_has_moved_leads_neither_a_ticket_nor_a_reference_further_inside() {
     for_all_places(async |stranger, named, port| {
@@ -78,7 +74,7 @@ fn a_host_that_has_moved_leads_neither_a_ticket_nor_a_reference_further_inside()
         let (followed, opened) =
             tokio::join!(held.read(), opener.transient_peer().open::<Note>(grant.ticket()).read());
         assert_eq!(followed.is_ok(), opened.is_ok(), "{stranger} names {named}: {followed:?}");
-        Ok(is_answered(opened))
+        Ok(opened.inspect_err(|why| assert_eq!(why.kind(), ErrorKind::NotDelivered, "{why}")).is_ok())
     });
 }
 
@@ -103,7 +99,8 @@ fn nor_does_the_address_that_comes_with_a_saved_reference() {
         host.open::<Note>(grant.ticket()).keep(host.create("note", Note::default()).await?).await?;
         outside.shutdown().await;
         let _moved = start(named).await?;
-        Ok(is_answered(kept.read_kept().await))
+        let read = kept.read_kept().await;
+        Ok(read.inspect_err(|why| assert!(why.message().contains("further inside"), "{why}")).is_ok())
     });
 }
 
