@@ -22,6 +22,8 @@ const MAX_ROUTES: usize = 4096;
 const IDENTIFY_AGAIN: Duration = Duration::from_secs(5);
 
 type Identity = BoxFuture<'static, Option<PublicKey>>;
+/// A hint, and how far inside it may lead.
+type Place = (String, Reach);
 /// Finds the key of whichever node answers at a hint.
 type Identify = Box<dyn Fn(&str, Reach) -> Identity + Send + Sync>;
 
@@ -35,7 +37,7 @@ pub(crate) struct Routes {
     pub fleet_seeds: RwLock<Vec<Contact>>,
     pub identify: OnceLock<Identify>,
     pub(super) background: super::rebind::Background,
-    identities: Mutex<HashMap<(String, Reach), (Time, Shared<Identity>)>>,
+    identities: Mutex<HashMap<Place, (Time, Shared<Identity>)>>,
     pub(super) turnstiles: Turnstiles,
     pub(super) vacancies: Vacancies,
     pub(super) successions: Successions,
