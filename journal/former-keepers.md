@@ -19,6 +19,6 @@ The first, and the second where it is rare: when the home has no proof of a clea
 
 One node may be silent. If only one keeper was replaced, the other is a member of the old copy and knows of the change, since it was needed to commit it. If both were, two other nodes know.
 
-A first start asks nobody, because a new fleet starts in any order, and only the first option guards it. [2.987](bugs/2.987-empty-home-founds-again.md) is what that leaves.
+A first start asked nobody, because a new fleet starts in any order. That left [2.987](bugs/2.987-empty-home-founds-again.md), and it [now asks too](keepers-claim-their-ledger.md).
 
 A home's configuration had to name one of the keepers that it called, so that a drill's copy leaves the real ones alone. That now goes by its own records, and not by what others report. Otherwise it would find the present keepers and refuse to speak to them.

@@ -91,8 +91,12 @@ impl Ledger {
 
     /// A record in this node's copy of its own group, whoever leads that. It may be out of date.
     pub fn peek(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        let node = self.node();
-        node.group(node.host.config.me.id)?.peek(key)
+        self.peek_in(self.node().host.config.me.id, key)
+    }
+
+    /// The same in any group that it has.
+    pub fn peek_in(&self, home: MemberId, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        self.node().group(home)?.peek(key)
     }
 
     /// Every group that this node takes part in, its own first.

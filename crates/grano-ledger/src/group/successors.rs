@@ -76,11 +76,14 @@ impl Group {
     /// Returns the nodes of the fleet that take part in this home's group, once enough have answered.
     pub(super) async fn canvass_fleet(&self) -> Vec<Member> {
         loop {
-            match self.host.transport.find_keepers().await {
+            let silent = match self.host.transport.find_keepers().await {
                 Ok(keepers) => return keepers,
-                Err(silent) => self.state.lock().spares.silent_fleet = Some(silent),
-            }
-            tokio::time::sleep(ms(1000)).await;
+                Err(silent) => silent,
+            };
+            // With none named, this node cannot ask yet, which seldom lasts.
+            let pause = ms(if silent.is_empty() { 50 } else { 1000 });
+            self.state.lock().spares.silent_fleet = Some(silent);
+            tokio::time::sleep(pause).await;
         }
     }
 }
@@ -95,9 +98,8 @@ pub(super) fn unheard(reports: &Reports) -> Vec<Member> {
 }
 
 /// The nodes whose silence keeps the home from knowing who keeps its group, if a start must wait until it does.
-/// A first start does not, or no node could serve before nearly all of a new fleet ran.
+/// A first start does too, since an empty home and two empty former keepers look just like one.
 pub(super) fn awaited_fleet(home: MemberId, members: &[Member], reports: &Reports) -> Option<Vec<MemberId>> {
-    let has_records = reports.values().any(|report: &Report| report.history.is_some());
-    let is_needed = has_records && spares::has_unsure_keeper(home, members, reports);
+    let is_needed = spares::has_unsure_keeper(home, members, reports);
     reports.get(&home)?.spares.silent_fleet.clone().filter(|_| is_needed)
 }

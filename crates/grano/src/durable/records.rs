@@ -31,6 +31,7 @@
 //! | `L` | the same for the links over which its tenants' notices may be waiting at listeners |
 //! | `k` | nothing: a keeper may still host the peers |
 //! | `K` | nothing: so may one that is no longer a member |
+//! | `J` | the secret by which a keeper [shows](super::fleet) its home that it has this ledger |
 //! | `W` any tenant's public key | at a seed, or where it was removed: that tenant's signed address |
 //! | `A` or `M` and a peer's public key, `G` or `R` and a name, `E` | what [moves](super::moves) leave |
 //! | `T` any tenant's public key | its count of moves when a node that has [retired](super::fleet) removed it |
@@ -57,6 +58,7 @@ pub(super) const LENT: &[u8] = b"l";
 pub(super) const NOTIFIED: &[u8] = b"L";
 pub(super) const KEPT: &[u8] = b"k";
 pub(super) const DROPPED: &[u8] = b"K";
+pub(super) const KEEPERS_SECRET: &[u8] = b"J";
 pub(super) const NOTICES: &[u8] = b"W";
 pub(super) const BEQUEATHED: &[u8] = b"T";
 pub(super) const UNASKED: &[u8] = b"U";

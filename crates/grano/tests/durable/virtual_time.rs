@@ -11,9 +11,10 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::objects::{Shelf, builder, eventually};
 
 mod churn;
+mod founding;
 mod retirements;
 mod tickets;
-mod yard;
+pub mod yard;
 
 const SECOND: Duration = Duration::from_secs(1);
 

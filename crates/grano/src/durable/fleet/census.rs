@@ -193,11 +193,6 @@ pub(in crate::durable) enum Gap {
 }
 
 impl Gaps {
-    pub fn into_nodes(self) -> BTreeSet<PublicKey> {
-        let Self::Of(gaps) = self else { return BTreeSet::new() };
-        gaps.into_keys().collect()
-    }
-
     /// The silent nodes, if nothing else is missing.
     pub fn only_silent(&self) -> Option<BTreeSet<PublicKey>> {
         let Self::Of(gaps) = self else { return None };

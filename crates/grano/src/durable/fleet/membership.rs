@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::history::Event;
 use super::requests::Request;
-use super::{ENOUGH_SEEDS, Fleet, news, relief};
+use super::{ENOUGH_SEEDS, Fleet, claims, news, relief};
 use crate::durable::leadership::group::Groups;
 use crate::durable::{Durable, Services, contact, ledger_error, member};
 
@@ -94,6 +94,13 @@ pub(super) async fn keep_for(groups: &Groups, home: Contact) -> Result<()> {
     services.ledger.keep_for(member(home)).await.map_err(ledger_error)
 }
 
+pub(super) async fn engage(groups: &Groups, home: Contact) -> Result<()> {
+    let key = home.key;
+    keep_for(groups, home).await?;
+    groups.own.services.newcomers.lock().insert(key);
+    Ok(())
+}
+
 impl Groups {
     pub(super) async fn ask_to_keep(self: &Arc<Self>, keeper: &Contact) -> Result<()> {
         self.ask(keeper, Request::Keep(self.own.services.core.contact())).await
@@ -147,7 +154,7 @@ pub(in crate::durable) async fn enlist_keepers(groups: Arc<Groups>, spares: Vec<
     let keepers = Vec::from_iter(services.ledger.keepers().into_iter().map(contact));
     let enlisting = join_all(keepers.iter().chain(&spares).cloned().map(&enlist));
     let tending = relief::tend_keepers(&groups, keepers, &spares);
-    tokio::join!(enlisting, remind_keepers(&groups), tending, news::keep_up(&groups));
+    tokio::join!(enlisting, remind_keepers(&groups), tending, news::keep_up(&groups), claims::run(&groups));
 }
 
 /// Asks each keeper that has no current copy to keep this node's ledger. It never returns.
@@ -213,6 +220,6 @@ impl Durable {
     /// Has `keeper` agree to keep for a node that has yet to start, so that it does not retire meanwhile.
     pub async fn engage_keeper(&self, keeper: Contact, home: Contact) -> Result<()> {
         let groups = self.groups.clone();
-        self.spawn(async move { groups.ask(&keeper, Request::Keep(home)).await }).await
+        self.spawn(async move { groups.ask(&keeper, Request::Engage(home)).await }).await
     }
 }

@@ -15,6 +15,7 @@
 
 mod bequests;
 pub(super) mod census;
+pub(super) mod claims;
 mod directory;
 pub(super) mod greetings;
 mod history;

@@ -26,7 +26,7 @@ use crate::tickets::requests::request;
 pub(in crate::durable) const FLEET: &str = "fleet";
 
 /// No longer request from outside the fleet is decoded.
-const LONGEST_OPEN: usize = 64;
+const LONGEST_OPEN: usize = 4096;
 
 const UNLISTED: &str = "does not list the caller";
 const RETIRED: &str = ", which has retired";
@@ -86,6 +86,9 @@ pub(in crate::durable) enum Request {
     Add(String),
     Name(String),
     Part(PublicKey),
+    /// [`Keep`](Self::Keep), for a home that has yet to start.
+    Engage(#[serde(with = "WrittenContact")] Contact),
+    Claim(super::claims::Claim),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,6 +133,7 @@ fn is_open(services: &Services, from: Option<PublicKey>, asked: &Request) -> boo
         // Every ticket names the keepers.
         Request::CanSpare(_) => from.is_some(),
         Request::Consent => services.keeps_for().iter().any(|home| Some(home.key) == from),
+        Request::Claim(claim) => claim.is_proven(services, from),
         _ => false,
     }
 }
@@ -174,6 +178,8 @@ fn carry_out(groups: &Arc<Groups>, asked: Request) -> BoxFuture<'_, Result<Vec<u
             Request::AllReshares(wanted) => to_bytes(&grants::all_reshares(groups, wanted).await),
             Request::IsListed => to_bytes(&()),
             Request::Keep(home) => to_bytes(&membership::keep_for(groups, home).await?),
+            Request::Engage(home) => to_bytes(&membership::engage(groups, home).await?),
+            Request::Claim(claim) => to_bytes(&claim.note(&own.services)),
             Request::Changed(node, change) => to_bytes(&news::hear(groups, node, change).await?),
             Request::Relieve { leaver, heirs } => to_bytes(&relief::relieve(groups, leaver, heirs).await?),
             Request::CanSpare(leaver) => to_bytes(&own.services.check_can_spare(leaver)?),

@@ -6,6 +6,7 @@ use grano_ledger::{MemberId, Phase};
 use grano_vat::{Contact, Error, PublicKey, Result};
 
 use crate::Peer;
+use crate::durable::fleet::census::Gaps;
 use crate::durable::fleet::stand_ins;
 use crate::durable::{Durable, contact, ledger_error};
 
@@ -63,7 +64,12 @@ impl Durable {
             LedgerStatus {
                 home: key(status.home),
                 is_asking_fleet: roll_call.is_some(),
-                phase: roll_call.unwrap_or_else(|| status.describe()),
+                phase: roll_call.unwrap_or_else(|| match status.phase {
+                    Phase::Starting(_) if self.services.directory.lacks_fleet() => {
+                        format!("{}; it may have to ask {}", status.describe(), Gaps::NoFleet)
+                    }
+                    _ => status.describe(),
+                }),
                 leader: status.leader.map(key),
                 served_by: status.serving.map(key),
                 is_serving: group.is_some_and(|group| group.leased().is_some()),

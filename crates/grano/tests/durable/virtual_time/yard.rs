@@ -17,6 +17,8 @@ pub struct Files {
     pub keepers: Vec<Contact>,
     pub keeps_for: Vec<Contact>,
     pub spares: Vec<Contact>,
+    /// Its configuration names a fleet file that is not there.
+    pub lacks_fleet: bool,
 }
 
 pub struct Yard {
@@ -37,7 +39,7 @@ impl Yard {
             let at = |steps: [usize; 2]| it.contacts(steps.map(|step| (node + step) % size));
             let fleet = Fleet { seeds: it.contacts(0..size), nodes: Vec::new() };
             let files =
-                Files { fleet, keepers: at([1, 2]), keeps_for: at([size - 1, size - 2]), spares: vec![] };
+                Files { fleet, keepers: at([1, 2]), keeps_for: at([size - 1, size - 2]), ..Files::default() };
             it.files.push(Arc::new(files.into()));
         }
         it
@@ -92,7 +94,7 @@ impl Yard {
     }
 
     pub async fn start(&mut self, node: usize) {
-        let (Files { fleet, keepers, keeps_for, spares }, files) =
+        let (Files { fleet, keepers, keeps_for, spares, lacks_fleet }, files) =
             (self.files(node), self.files[node].clone());
         let save = move |change| {
             let mut files = files.lock().unwrap();
@@ -105,7 +107,8 @@ impl Yard {
         };
         let builder =
             builder().key(self.keys[node].clone()).data_dir(self.folder.path().join(format!("{node}/data")));
-        let builder = builder.fleet(fleet).keepers(keepers).keeps_for(keeps_for).on_fleet_change(save);
+        let builder = if lacks_fleet { builder.expect_fleet() } else { builder.fleet(fleet) };
+        let builder = builder.keepers(keepers).keeps_for(keeps_for).on_fleet_change(save);
         let builder = builder.spares(spares).spare_after(2 * SECOND);
         self.nodes[node] = Some(self.network.node(builder).await.unwrap());
     }
