@@ -27,6 +27,15 @@ Refusing every such mint would also have met the many programs that hand out onl
 
 The benchmark's own objects use that pattern, and have no state. So a type can say `allow_copies`.
 
-**Cost.** A program that used the pattern gets an error until it chooses. An object that was minted before its ledger had keepers is not covered until its node restarts.
+**Cost.** A program that used the pattern gets an error until it chooses.
 
 **Test.** `an_object_in_hand_cannot_have_both_a_ticket_and_plain_holders`.
+
+## Before the keepers have joined
+
+That refusal went by the ledger's members. A node that had run alone and was then given keepers is its only member until they have copied it, so a mint in that time passed, and a later takeover made a second instance.
+It now goes by the configuration too. A running node gets keepers in no other way, and a restart ends every object in hand.
+
+**Cost.** The refusal comes from such a node's start, a little sooner than before.
+
+**Test.** `an_object_in_hand_gets_no_plain_holders_while_its_keepers_have_yet_to_join`.

@@ -26,7 +26,7 @@ fn remote(cap: &Cap) -> Result<&Remote> {
 
 /// Runs `work` on this thread as if it were one of the peer's tasks.
 pub fn as_peer<R>(peer: &Arc<Peer>, work: impl FnOnce() -> R) -> R {
-    Context::Task(peer.clone()).enter(work)
+    Context::Task(peer.clone(), None).enter(work)
 }
 
 /// The same, as if it were the rest of a call to `object`, if there is one, that came through no gate.

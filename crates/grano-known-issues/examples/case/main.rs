@@ -17,6 +17,7 @@ mod cases {
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
+    pub mod listener_in_a_registry_goes_deaf;
     pub mod neighbours_share_does_not_follow;
     pub mod old_restore_revives_saved_reference;
     pub mod old_ticket_opens_namesake;
@@ -50,6 +51,9 @@ fn main() -> Fallible<()> {
             finish(virtual_time()?, deputys_alarm_outlasts_revocation::run())
         }
         "late_free" => late_free::run(),
+        "listener_in_a_registry_goes_deaf" => {
+            finish(virtual_time()?, listener_in_a_registry_goes_deaf::run())
+        }
         "neighbours_share_does_not_follow" => {
             finish(virtual_time()?, neighbours_share_does_not_follow::run())
         }

@@ -1,9 +1,14 @@
 //! Three nodes that keep each other's ledgers, on a test network. Alice holds a tally of the first one's.
 
+use std::sync::Mutex;
+
 use grano::testing::Network;
 use grano::{Contact, Data, Fleet, Node, Peer, Ref, Result};
 
 use crate::stage::pause;
+
+/// Tickets, for the program to open.
+pub static LISTENERS: Mutex<Vec<String>> = Mutex::new(Vec::new());
 
 #[derive(Default, Data)]
 pub struct Tally {
@@ -14,6 +19,10 @@ pub struct Tally {
 impl Tally {
     pub fn add(&mut self) {
         self.count += 1;
+    }
+
+    pub fn subscribe(&self, ticket: String) {
+        LISTENERS.lock().unwrap().push(ticket);
     }
 }
 

@@ -4,7 +4,9 @@
 //! recipient from overtaking his giver. At the holder, `successor` stands in for the import until the pass has been
 //! shown at the next home, and `twins` keeps the order among several imports of one object.
 //! `neighbours` does the same for holders on the host's own node, and `methods` ends what is still running.
+//! `dropouts` takes following away from an object that turns out to be unfit for it.
 
+mod dropouts;
 mod methods;
 mod neighbours;
 mod order;

@@ -100,7 +100,8 @@ impl Whole<'_> {
 
 impl Parked {
     fn new(mut references: Vec<Arc<Gated>>) -> Option<Parked> {
-        references.retain(|it| it.gap().is_none() && it.gates.closing().is_none());
+        references
+            .retain(|it| it.gap().is_none() && it.gates.closing().is_none() && !it.bare().has_dropped_out());
         let first = references.first()?;
         let (holder, host) = (first.holder.clone()?, first.object.owner()?.clone());
         let identity = Identity { node: host.key, object: first.following()?.name };

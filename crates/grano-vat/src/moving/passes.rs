@@ -7,7 +7,7 @@ use grano_proto::Follower;
 use grano_wire::{ObjectId, PublicKey, Result};
 
 use super::Parked;
-use crate::cap::object::{FACET, FORWARDS};
+use crate::cap::object::FACET;
 use crate::cap::{Cap, Kind};
 use crate::gate::tenure::Tenure;
 use crate::gate::{Gate, GateSpec, Gates};
@@ -103,8 +103,7 @@ impl Cap {
     #[inline]
     pub(crate) fn lasting_name(&self) -> Option<ObjectId> {
         self.follows_as().filter(|_| {
-            let forwards = self.object().is_some_and(|it| it.has(FORWARDS));
-            !forwards
+            !self.has_dropped_out()
                 && self.gates().needs_lease()
                 && self.gates().fit_a_pass()
                 && self.past().fits_a_pass()

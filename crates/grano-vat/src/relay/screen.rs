@@ -23,7 +23,7 @@ impl Peer {
 
     /// Runs `work` on this thread, as a task of this peer.
     pub fn enter<R>(self: &Arc<Self>, work: impl FnOnce() -> R) -> R {
-        Context::Task(self.clone()).enter(work)
+        Context::Task(self.clone(), None).enter(work)
     }
 
     /// A neighbour's import as this peer's own, so that messages on it go under this peer's key.

@@ -13,7 +13,7 @@ use pin_project_lite::pin_project;
 use crate::peer::Peer;
 use crate::run::Command;
 use crate::run::schedule::ALL;
-use crate::turn::Context;
+use crate::turn::{Context, starter};
 use crate::vat::{Tables, Vat};
 
 const MOST_SHARED: usize = 256;
@@ -51,7 +51,7 @@ impl Peer {
         self: &Arc<Self>,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
-        self.spawn_in(Context::Task(self.clone()), future)
+        self.spawn_in(Context::Task(self.clone(), starter(self)), future)
     }
 
     /// The same, for a task that works [for a share](crate::turn::is_for_share).
@@ -60,12 +60,12 @@ impl Peer {
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
         let context = if Rule::FlagSharedTasks.holds() { Context::TaskForShare } else { Context::Task };
-        self.spawn_in(context(self.clone()), future)
+        self.spawn_in(context(self.clone(), starter(self)), future)
     }
 
     /// Runs `work` as such a task would.
     pub fn enter_for_share<R>(self: &Arc<Self>, work: impl FnOnce() -> R) -> R {
-        Context::TaskForShare(self.clone()).enter(work)
+        Context::TaskForShare(self.clone(), starter(self)).enter(work)
     }
 
     pub(crate) fn spawn_in<T: Send + 'static>(

@@ -20,9 +20,10 @@ use crate::turn::Caller;
 pub(crate) enum Context {
     Turn(Turn),
     Late(Late),
-    Task(Arc<Peer>),
+    /// With its [starter](starter).
+    Task(Arc<Peer>, Option<ObjectId>),
     /// A task that works [for a share](is_for_share).
-    TaskForShare(Arc<Peer>),
+    TaskForShare(Arc<Peer>, Option<ObjectId>),
 }
 
 /// The rest of a call whose method has returned. It does not keep the object alive.
@@ -119,7 +120,7 @@ impl Context {
     pub(super) fn peer(&self) -> Option<&Arc<Peer>> {
         match self {
             Context::Turn(turn) => turn.target.object()?.owner(),
-            Context::Late(Late { peer, .. }) | Context::Task(peer) | Context::TaskForShare(peer) => {
+            Context::Late(Late { peer, .. }) | Context::Task(peer, _) | Context::TaskForShare(peer, _) => {
                 Some(peer)
             }
         }
@@ -129,7 +130,7 @@ impl Context {
     pub fn turn(&self) -> Option<&Turn> {
         match self {
             Context::Turn(turn) => Some(turn),
-            Context::Late(_) | Context::Task(_) | Context::TaskForShare(_) => None,
+            Context::Late(_) | Context::Task(..) | Context::TaskForShare(..) => None,
         }
     }
 
@@ -155,7 +156,7 @@ impl Context {
             Context::Late(Late { object, gates, tally, .. }) => {
                 Some(Serving { object: *object, gates, tally })
             }
-            Context::Task(_) | Context::TaskForShare(_) => None,
+            Context::Task(..) | Context::TaskForShare(..) => None,
         }
     }
 
@@ -166,8 +167,8 @@ impl Context {
                 tally.came.is_for_share || target.gates().has_membrane()
             }
             Context::Late(Late { gates, tally, .. }) => tally.came.is_for_share || gates.has_membrane(),
-            Context::Task(_) => false,
-            Context::TaskForShare(_) => true,
+            Context::Task(..) => false,
+            Context::TaskForShare(..) => true,
         }
     }
 
@@ -175,7 +176,7 @@ impl Context {
     pub(super) fn tally(&self) -> Option<&Tally> {
         match self {
             Context::Turn(Turn { tally, .. }) | Context::Late(Late { tally, .. }) => Some(tally),
-            Context::Task(_) | Context::TaskForShare(_) => None,
+            Context::Task(..) | Context::TaskForShare(..) => None,
         }
     }
 }
@@ -241,6 +242,14 @@ pub(crate) fn upstream() -> Option<Upstream> {
 /// The peer whose method or task is running.
 pub fn peer() -> Option<Arc<Peer>> {
     with_peer(|peer| peer.cloned())
+}
+
+/// The object of `peer` whose method is running, or has started the running task, however indirectly.
+pub fn starter(peer: &Arc<Peer>) -> Option<ObjectId> {
+    with(|context| match context.filter(|it| it.peer().is_some_and(|own| Arc::ptr_eq(own, peer)))? {
+        Context::Task(_, starter) | Context::TaskForShare(_, starter) => *starter,
+        call => Some(call.serving()?.object),
+    })
 }
 
 /// Whether that peer has been removed.

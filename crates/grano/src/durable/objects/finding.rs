@@ -349,8 +349,11 @@ impl Tenant {
 
     /// For what the key `name` has given. A restore function may have returned another key's object.
     fn let_follow(&self, name: &ObjectName, object: &Cap) {
-        if self.services().kinds.follows(name) && serving::name_of(object).as_ref() == Some(name) {
-            object.let_follow();
+        match self.services().kinds.follows(name) {
+            Some(false) => {}
+            _ if serving::name_of(object).as_ref() != Some(name) => {}
+            Some(true) => object.let_follow(),
+            None => object.let_follow_by_default(),
         }
     }
 
@@ -375,7 +378,9 @@ impl Tenant {
             return Err(Error::new(ErrorKind::Invalid, sharers::unknown(name)));
         }
         let allows_copies = self.services().kinds.allows_copies(name);
-        if term.leadership.members().len() > 1 && !allows_copies {
+        // Those that it is configured with may join at any moment.
+        let has_keepers = term.leadership.members().len() > 1 || !self.services().ledger.keepers().is_empty();
+        if has_keepers && !allows_copies {
             let why = format!(
                 "{name} cannot have both a ticket and plain references at other peers, since a takeover would give it \
                  two instances: hand out what its ticket opens, or register its type with `.allow_copies()`"

@@ -160,9 +160,10 @@ impl Kinds {
         self.following.insert(T::NAME, follows);
     }
 
-    pub fn follows(&self, name: &ObjectName) -> bool {
-        let by_default = || self.registered.get(&*name.type_name).is_some_and(|it| it.follows_by_default);
-        self.following.get(&*name.type_name).copied().unwrap_or_else(by_default)
+    /// `None` if it follows only by default.
+    pub fn follows(&self, name: &ObjectName) -> Option<bool> {
+        let by_default = self.registered.get(&*name.type_name).is_some_and(|it| it.follows_by_default);
+        self.following.get(&*name.type_name).copied().or((!by_default).then_some(false))
     }
 
     pub fn check(&self) -> Result<()> {

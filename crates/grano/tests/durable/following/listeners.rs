@@ -110,7 +110,48 @@ impl Tally {
     }
 }
 
+/// Its type shows no listener, since those come as text and live in tasks.
+#[derive(Default, Data)]
+struct Radio {
+    numbers: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Debug, Data)]
+enum Opener {
+    Method,
+    Task,
+    ForeignTask,
+}
+
+#[grano::object]
+impl Radio {
+    pub fn subscribe(&self, ear: String, opener: Opener) {
+        let (peer, radio) = (Peer::current().unwrap(), grano::this::<Self>());
+        let open = move |peer: &Peer| peer.open::<Ear>(&ear.parse().unwrap());
+        let relay = |ear: Promise<Ear>| async move {
+            while let Ok(numbers) = radio.numbers().await {
+                numbers.last().inspect(|&&number| tell(&[ear.clone().into_ref()], number));
+                sleep(SECOND / 4).await;
+            }
+        };
+        match opener {
+            Opener::Method => drop(peer.spawn(relay(open(&peer)))),
+            Opener::Task => drop(peer.spawn(async move { relay(open(&Peer::current().unwrap())).await })),
+            Opener::ForeignTask => drop(tokio::spawn(async move { relay(open(&peer)).await })),
+        }
+    }
+
+    pub fn say(&mut self, number: u32) {
+        self.numbers.push(number);
+    }
+
+    pub fn numbers(&self) -> Vec<u32> {
+        self.numbers.clone()
+    }
+}
+
 pub(super) fn register(builder: NodeBuilder) -> NodeBuilder {
+    let builder = builder.saved::<Radio>();
     builder.saved::<Room>().saved::<Board>().saved::<Bell>().saved::<Lobby>().saved::<Chat>().saved::<Tally>()
 }
 
@@ -213,6 +254,62 @@ async fn a_reader_of_a_stream_that_was_returned_reads_again() -> Result<()> {
         };
         let say = async |number| it.bob.open::<Chat>(&ticket).say(number).await;
         assert_eq!(it.heard(change, &ticket, read, say).await?, [1, 2], "{change:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listener_whose_ticket_came_as_text_subscribes_again() -> Result<()> {
+    for change in CHANGES {
+        for opener in [Opener::Method, Opener::Task, Opener::ForeignTask] {
+            let it = Ring::start().await?;
+            let (ticket, dave) = (it.ticket(Radio::default()).await?, it.node(2).peer("dave").await?);
+            let subscribe = move |radio: Ref<Radio>, ear: Ear| {
+                let (dave, ear) = (dave.clone(), dave.host(ear));
+                async move {
+                    let key = rand::random::<u64>().to_string();
+                    let text = dave.mint_for(&ear, &key).outright().await?.ticket().to_string();
+                    radio.subscribe(text, opener).await?;
+                    // Its ticket does not keep it alive.
+                    sleep(SECOND / 2).await;
+                    Ok(())
+                }
+            };
+            let say = async |number| it.bob.open::<Radio>(&ticket).say(number).await;
+            assert_eq!(it.heard(change, &ticket, subscribe, say).await?, [1, 2], "{change:?} {opener:?}");
+        }
+    }
+    Ok(())
+}
+
+/// Her reference came as one that follows, so she takes one-way messages unless she is told not to.
+#[tokio::test(start_paused = true)]
+async fn an_object_that_has_stopped_following_loses_no_message() -> Result<()> {
+    for (change, is_neighbour) in CHANGES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let it = Ring::start().await?;
+        (0..3).for_each(|index| it.network.set_sync_time(it.node(index), SECOND / 20));
+        let (ticket, dave) = (it.ticket(Radio::default()).await?, it.node(2).peer("dave").await?);
+        let ear = dave.host(Ear::default());
+        let text = dave.mint_for(&ear, "ear").outright().await?.ticket().to_string();
+        let holder = if is_neighbour { it.node(0).transient_peer() } else { it.alice.clone() };
+        let radio = holder.open::<Radio>(&ticket).await?;
+        radio.subscribe(text, Opener::Method).await?;
+
+        let sending = async {
+            let mut accepted = Vec::new();
+            for number in 0..500 {
+                accepted.extend(radio.oneway().say(number).is_ok().then_some(number));
+                sleep(MOMENT).await;
+            }
+            accepted
+        };
+        let (accepted, left) = tokio::join!(sending, async {
+            sleep(SECOND).await;
+            it.leave(change).await
+        });
+        left?;
+        assert!(radio.numbers().await.is_err(), "{change:?}: it has followed");
+        assert_eq!(it.bob.open::<Radio>(&ticket).numbers().await?, accepted, "{change:?} {is_neighbour}");
     }
     Ok(())
 }
