@@ -10,4 +10,14 @@
 
 **Test.** `methods_that_overlap_and_keep_their_arguments_only_slow_her`.
 
-**Left.** Methods whose own state is far larger than their messages can still reach that limit, or the quota of running methods, and break the session.
+## Methods that take more than their messages
+
+**How it showed.** A sender who awaited `ready()` sent 1,500 small messages to a method with 100 kB of state. Her session broke at that limit. So it did for 60,000 methods with no state.
+
+**Cause.** Credit and space count a message, and what its method takes is known only at its start. There the budget could only refuse.
+
+**Fix.** The budget no longer refuses the start of another node's one-way message. If its method would outlast its turn and there is no room, the message waits in its mailbox, as do those of her recipients. So credit stops her. Other holders go on, and so do methods that end at once, since one of those may end the others.
+
+**Cost.** A check for each such message while its tenant has methods running. One that waits is looked at ten times a second. Each worker may pass the limit by one method. If no method ends for two minutes, they may be waiting for that very message, so her session breaks as before. The quota of running methods is a stated limit, and still breaks it at once.
+
+**Tests.** `so_do_methods_whose_state_is_far_larger_than_their_messages` and the next two, in `api/polite_senders.rs`.

@@ -54,6 +54,7 @@ impl Delivery {
 #[inline(always)]
 fn ask_link(state: &mut State, delivery: &Delivery, now: Time, activity: Activity) -> Option<Permit> {
     match &delivery.source {
+        Source::Remote(_, receipt) if delivery.lacks_room_to_run(state, receipt.peer) => None,
         Source::Remote(_, receipt)
             if delivery.may_start_from_afar(state, activity)
                 && let Some(permit) = state.start_from_afar(receipt, now) =>

@@ -5,3 +5,4 @@ pub(crate) mod fullness;
 pub(crate) mod meter;
 pub(crate) mod overdraft;
 pub(crate) mod rationing;
+pub(crate) mod running;

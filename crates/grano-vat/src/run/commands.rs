@@ -80,7 +80,8 @@ fn obey_some(state: &mut State) -> bool {
             }
             Command::MethodEnded(peer, bytes, method, timed) => {
                 timed.into_iter().for_each(|it| state.host.time_ending(peer.id, it, method.is_some()));
-                state.host.tenant(peer.id).methods -= 1;
+                let tenant = state.host.tenant(peer.id);
+                (tenant.methods, tenant.lacks_room_since) = (tenant.methods - 1, None);
                 state.accounts.sub(peer.id, Resource::RunningMethods, 1);
                 state.accounts.sub(peer.id, Resource::RunningBytes, bytes);
                 if let Some((object, method)) = method {

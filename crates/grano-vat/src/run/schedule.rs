@@ -40,6 +40,8 @@ pub(crate) struct Tenant {
     pub starting: usize,
     /// Its methods that have started here, and go on after their turn.
     pub methods: usize,
+    /// Since when a message has [waited](crate::overload::running) for one of those to end.
+    pub lacks_room_since: Option<Duration>,
     /// A slow job raises it, and each quick one lowers it.
     pub slowness: u8,
     /// It is in [`Cores::line`](super::Cores::line).

@@ -19,6 +19,16 @@ impl Store {
         drop(data);
     }
 
+    pub async fn compute(&self, seconds: u64) {
+        let state = std::hint::black_box([0u8; 100_000]);
+        sleep(Duration::from_secs(seconds)).await;
+        std::hint::black_box(&state);
+    }
+
+    pub async fn pause(&self) {
+        sleep(15 * SECOND).await;
+    }
+
     pub async fn stay_busy(&mut self) {
         sleep(30 * SECOND).await;
     }
@@ -42,6 +52,56 @@ async fn methods_that_overlap_and_keep_their_arguments_only_slow_her() -> Result
         Ref::flush(&store).await
     };
     try_join_all((0..3).map(send)).await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_do_methods_whose_state_is_far_larger_than_their_messages() -> Result<()> {
+    for (is_large, count) in [(true, 1_500), (false, 60_000)] {
+        let network = Network::new();
+        let (node, alice) =
+            (network.node(Node::builder().memory_budget(BUDGET)).await?, network.peer().await);
+        let carol = node.transient_peer();
+        let store = give(&carol, &carol.host(Store), &alice).await?;
+        for _ in 0..count {
+            store.ready().await;
+            if is_large { store.oneway().compute(15u64)? } else { store.oneway().pause()? }
+        }
+        let mut flushed = std::pin::pin!(Ref::flush(&store));
+        while tokio::time::timeout(SECOND, &mut flushed).await.map(Result::unwrap).is_err() {
+            assert!(node.stats().budget_bytes < BUDGET / 2);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_hers_wait_for_memory_her_recipient_waits_and_others_do_not() -> Result<()> {
+    let network = Network::new();
+    let node = network.node(Node::builder().memory_budget(BUDGET)).await?;
+    let (carol, alice, bob, dave) =
+        (node.transient_peer(), network.peer().await, network.peer().await, network.peer().await);
+    let own = carol.host(Store);
+    let (hers, daves) = (give(&carol, &own, &alice).await?, give(&carol, &own, &dave).await?);
+    (0..400).try_for_each(|_| hers.oneway().compute(15u64))?;
+    sleep(SECOND).await;
+    let began = tokio::time::Instant::now();
+    Ref::flush(&daves).await?;
+    assert!(began.elapsed() < SECOND);
+    Ref::flush(&give(&alice, &hers, &bob).await?).await?;
+    assert!(began.elapsed() > 13 * SECOND);
+    Ref::flush(&hers).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn she_hears_if_the_methods_that_have_the_memory_never_end() -> Result<()> {
+    let network = Network::new();
+    let (node, alice) = (network.node(Node::builder().memory_budget(BUDGET)).await?, network.peer().await);
+    let carol = node.transient_peer();
+    let store = give(&carol, &carol.host(Store), &alice).await?;
+    (0..400).try_for_each(|_| store.oneway().compute(1_000_000u64))?;
+    let why = tokio::time::timeout(130 * SECOND, store.broken()).await.expect("it hangs");
+    assert!(why.lost().total() > 0, "{why}");
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]
