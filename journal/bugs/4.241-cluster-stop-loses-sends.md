@@ -32,7 +32,17 @@ A keeper that has just taken over counts as having work for 1.5 s, and waits tha
 | A holder accepts nothing once she finds no node that can save | She finds that out late, and has lost what she accepted until then. |
 | The server cuts, and ends its term | If a member comes back in time, nobody serves, or a new term takes messages just before the majority goes. |
 
-That costs such a stop a drain, and up to 2 s to find that another member is down. A holder who takes over 1.5 s to reach a keeper that is stopping too still loses what she has accepted, and counts it.
+That costs such a stop a drain, and up to 2 s to find that another member is down.
 The test is `a_cluster_that_stops_in_turn_loses_nothing_in_any_order_and_with_any_gap`, in place of two that allowed the loss.
 
 **Test.** `a_cluster_whose_nodes_all_get_a_signal_loses_nothing`.
+
+## A holder who is slow to arrive
+
+**Cause.** The 1.5 s were a guess at how long holders take. One who was cut off from the keepers for 3 s lost all that she had accepted. A home that had just been handed its ledger, a tenant's new home and `close()` did not wait at all.
+
+**Fix.** The ledger knows who is coming: it records each cut's passes, and which have been shown. The last node that can serve now waits until all have been, or for the 15 s after which a holder gives up by herself. A stop that has a successor does not wait, since the passes go on to that.
+
+**Cost.** A pass that is never shown, as a dead holder's, makes such a stop last until 15 s after its takeover. With none it is up to 1.5 s shorter.
+
+**Test.** `nor_does_it_lose_those_of_a_holder_who_is_slow_to_reach_the_next_home`.

@@ -43,6 +43,8 @@ impl Node {
     pub async fn close(&self) -> Vec<Unfinished> {
         #[cfg(feature = "ledger")]
         let began = tokio::time::Instant::now();
+        #[cfg(feature = "ledger")]
+        self.durable().await_followers().await;
         let tenants = self.finish_work(false).await;
         #[cfg(feature = "ledger")]
         self.durable().stay_for_others(began).await;

@@ -17,7 +17,7 @@ use super::{Routes, Ticket};
 use crate::Peer;
 
 /// For how long a holder's messages wait for a node that serves their host.
-const PATIENCE: Duration = Duration::from_secs(15);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
 /// For how long after its cut a pass is honoured.
 pub(crate) const HONOURED_FOR: Duration = Duration::from_secs(600);
 const RETRY_AFTER: Duration = Duration::from_millis(100);

@@ -9,10 +9,10 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use grano_ledger::{GroupStatus, Member};
 use grano_vat::{Contact, PublicKey, Result};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::data;
-use crate::durable::leadership::group::{Group, Groups};
+use crate::durable::leadership::group::{Group, Groups, Tenant};
 use crate::durable::leadership::term::moved;
 use crate::durable::{Durable, Services, contact, records};
 use crate::tickets::requests::request;
@@ -24,8 +24,6 @@ pub(in crate::durable) const OUTLOOK: &str = "outlook";
 pub(in crate::durable) const PLAN: &str = "plan";
 /// From a member that is stopping to the server of a ledger that needs its vote. Replies once that has paused.
 pub(in crate::durable) const PAUSE: &str = "pause";
-/// How long the holders of references that follow take to reach a keeper that has taken over. They accept messages meanwhile.
-const FOR_FOLLOWERS: Duration = Duration::from_millis(1500);
 /// A pause ends after this long if its ledger has kept a majority after all.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// Calls go on in a pause, so there may always be a save.
@@ -59,17 +57,28 @@ impl Services {
     }
 }
 
+/// Before the last node that can serve these tenants stops taking one-way messages.
+async fn await_followers(mut tenants: Vec<Arc<Tenant>>) {
+    while !tenants.is_empty() {
+        tenants.retain(|it| it.awaits_followers());
+        // After the last too, so that her references are ahead of the word that shuts them.
+        sleep(ASK_EVERY).await;
+    }
+}
+
 impl Group {
-    /// Present while holders may be on their way to this node, which has just taken the ledger over.
-    fn followers_due(&self) -> Option<Instant> {
-        let due = self.leased().filter(|_| !self.is_own())?.began + FOR_FOLLOWERS;
-        (Instant::now() < due).then_some(due)
+    /// Those of its tenants that [await followers](Tenant::awaits_followers).
+    fn followed(&self) -> impl Iterator<Item = Arc<Tenant>> + use<> {
+        self.peers()
+            .into_iter()
+            .filter_map(|peer| Tenant::find(&peer).cloned())
+            .filter(|it| it.awaits_followers())
     }
 
     /// Finishes the one-way messages that have been accepted for its tenants, and has new ones refused until its term ends.
     pub(in crate::durable) async fn pause(self: Arc<Self>) -> Result<()> {
         let term = self.leased().ok_or_else(moved)?;
-        sleep_until(self.followers_due().unwrap_or_else(Instant::now)).await;
+        await_followers(self.followed().collect()).await;
         tracing::info!(home = %self.home, "a member is stopping, without which this ledger has no majority");
         let tenants = Vec::from_iter(self.peers().iter().map(|peer| peer.raw().clone()));
         let mut drain = self.services.core.begin_pause(term.tenure.clone(), &tenants);
@@ -88,11 +97,12 @@ impl Groups {
     /// See [`grano_vat::Vat::outlook`].
     pub(in crate::durable) fn outlook(&self) -> Option<bool> {
         let core = &self.own.services.core;
-        core.outlook().or_else(|| self.followers_due().filter(|_| !core.has_stopped_work()).map(|_| false))
+        core.outlook()
+            .or_else(|| (!core.has_stopped_work() && self.followed().next().is_some()).then_some(false))
     }
 
-    fn followers_due(&self) -> Option<Instant> {
-        self.values().filter_map(|group| group.followers_due()).max()
+    fn followed(&self) -> impl Iterator<Item = Arc<Tenant>> {
+        self.values().flat_map(|group| group.followed())
     }
 }
 
@@ -101,13 +111,23 @@ impl Durable {
     ///
     /// A holder who is told so accepts messages until she finds that server, and would lose them if there were none.
     pub async fn announce_stop(&self) -> bool {
-        let Services { core, ledger, key, .. } = &*self.services;
-        core.announce_stop();
-        let has_keepers = ledger.status().first().is_some_and(|own| own.members.len() > 1);
-        if let Some(due) = self.groups.followers_due() {
-            sleep_until(due).await;
+        self.services.core.announce_stop();
+        let has_successor = self.has_successor().await;
+        if !has_successor {
+            self.await_followers().await;
         }
-        if !has_keepers || !core.has_followers() {
+        has_successor
+    }
+
+    /// For a stop after which nobody serves this node's tenants.
+    pub async fn await_followers(&self) {
+        await_followers(self.groups.followed().collect()).await;
+    }
+
+    async fn has_successor(&self) -> bool {
+        let Services { core, ledger, key, .. } = &*self.services;
+        let has_keepers = ledger.status().first().is_some_and(|own| own.members.len() > 1);
+        if !has_keepers || !core.has_followers() && self.groups.followed().next().is_none() {
             return false;
         }
         sleep(SKEW).await;

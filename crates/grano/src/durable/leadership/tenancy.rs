@@ -22,7 +22,7 @@ pub(in crate::durable) struct Tenancy {
     pub key: PublicKey,
     pub arrival: Arrival,
     pub ledgers: Arc<LeaderTerm>,
-    began: Instant,
+    pub began: Instant,
     old_stays_end: Mutex<Instant>,
     /// A move has made its cut, or it has been removed, so it writes nothing more.
     pub is_sealed: AtomicBool,

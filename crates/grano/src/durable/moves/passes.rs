@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
@@ -24,9 +24,12 @@ use crate::durable::leadership::group::Tenant;
 use crate::durable::leadership::term::{LeaderTerm, moved};
 use crate::durable::objects::serving;
 use crate::durable::records::{self, ObjectName};
-use crate::tickets::rebind::{Forwarding, HONOURED_FOR};
+use crate::tickets::rebind::{Forwarding, HONOURED_FOR, PATIENCE};
 use crate::tickets::requests::BIND;
 use crate::wait::until;
+
+/// The holders of a cut that is older have found a home for their passes, or given up. It allows for clocks that differ.
+const LONGEST_SEARCH: Duration = Duration::from_secs(120);
 
 /// A tenant's, in one term.
 #[derive(Default)]
@@ -52,7 +55,7 @@ struct Record {
 struct Cut {
     id: [u8; 16],
     expires: SystemTime,
-    /// A bit for each of its passes.
+    /// A bit for each of its passes. Any left over are set.
     spent: Vec<u8>,
     /// The other tenants whose grants they name. A tenant's move finds its neighbours by their keys in its records.
     neighbours: BTreeSet<PublicKey>,
@@ -171,7 +174,8 @@ impl Tenant {
             sealed.extend(tag);
             Some(records::to_bytes(&Pass { cut: cut.id, serial, sealed }))
         });
-        cut.spent = vec![0; count.div_ceil(8) as usize];
+        cut.spent = vec![0; count as usize / 8];
+        cut.spent.extend((count % 8 > 0).then(|| u8::MAX << (count % 8)));
         holders
     }
 
@@ -183,6 +187,27 @@ impl Tenant {
 
 /// The next home.
 impl Tenant {
+    /// Whether a holder may be on her way here with a pass. She accepts one-way messages until she has shown it.
+    pub fn awaits_followers(&self) -> bool {
+        let is_new =
+            |term: &Arc<LeaderTerm>| term.tenancy.as_ref().is_some_and(|it| it.began.elapsed() < PATIENCE);
+        let Some(term) = self.leased().ok().filter(|it| is_new(it) && !it.tenure.has_stopped_work()) else {
+            return false;
+        };
+        let oldest = term.core.date() + HONOURED_FOR - LONGEST_SEARCH;
+        let is_open = |cut: &Cut| cut.expires > oldest && cut.spent.iter().any(|&bits| bits != u8::MAX);
+        let memory = term.memory_in_use(self.space);
+        match memory.as_ref().map(|it| it.passes.0.try_lock()).transpose().as_ref().map(Option::as_deref) {
+            // Somebody is showing hers.
+            Err(_) => true,
+            Ok(None | Some(Book::InLedger)) => {
+                self.recorded_cuts(&term).is_ok_and(|it| it.iter().any(is_open))
+            }
+            Ok(Some(Book::Taken(cuts))) => cuts.iter().any(is_open),
+            Ok(Some(Book::Closed)) => false,
+        }
+    }
+
     /// An object that takes passes. Anybody may have one.
     pub fn binder(self: &Arc<Self>, term: &Arc<LeaderTerm>) -> Result<Cap> {
         let (tenant, term) = (self.clone(), term.clone());

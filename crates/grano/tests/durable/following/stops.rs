@@ -99,6 +99,42 @@ async fn a_cluster_that_stops_in_turn_loses_nothing_in_any_order_and_with_any_ga
     Ok(())
 }
 
+/// The second to stop is the keeper that has taken over, or the one that only votes. Or both are closed.
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_lose_those_of_a_holder_who_is_slow_to_reach_the_next_home() -> Result<()> {
+    let cases = [Some(true), Some(false), None].into_iter().flat_map(|it| [(it, 3), (it, 10)]);
+    for (server_stops_first, delay) in cases {
+        let mut it = Ring::start().await?;
+        let ticket = it.grant::<Diary>("diary").await?.into_ticket();
+        let diary = it.alice.open::<Diary>(&ticket).await?;
+        (1..3).for_each(|index| it.network.cut(&it.alice, it.node(index)));
+        let healing = async {
+            sleep((2 + delay) * SECOND).await;
+            it.network.heal();
+        };
+        let stopping = async {
+            sleep(SECOND).await;
+            it.node(0).shutdown().await;
+            eventually("a keeper serves", async || it.server().is_some_and(|it| it > 0)).await;
+            let server = it.server().unwrap();
+            match server_stops_first {
+                None => drop(join_all((1..3).map(|index| it.node(index).close())).await),
+                Some(is_first) => {
+                    for index in if is_first { [server, 3 - server] } else { [3 - server, server] } {
+                        it.node(index).shutdown().await;
+                    }
+                }
+            }
+            Ref::broken(&diary).await;
+        };
+        let accepted = sending(&diary, async { tokio::join!(healing, stopping).0 }).await;
+        let case = format!("{server_stops_first:?}, after {delay} s");
+        assert_eq!(Ref::broken(&diary).await.lost().total(), 0, "{case}");
+        assert_eq!(it.lines_after_restart(&ticket).await?, accepted, "{case}");
+    }
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_home_whose_keepers_stop_refuses_one_way_messages_and_takes_them_again_once_one_is_back()
 -> Result<()> {
