@@ -33,3 +33,17 @@ It does not repeat a call that may have run, so she is told at most once. An old
 A model testing real processes lost five messages of five in a cut of 30 s. A host now keeps them for the whole ten minutes if the old home is in its own fleet, and her recipients wait. The test is `a_host_in_the_old_homes_fleet_keeps_those_messages_and_her_recipient_waits`.
 
 **Still open for a host outside the fleet.** It cannot tell an old home from a holder who hands the object to her victim and sends Suspend. It must then drop her messages, let the recipient overtake them, or let any holder stall another for ten minutes. It still drops them after a lease, and they are counted.
+
+## A cut between two nodes no longer ends the lease
+
+The old home asked all three members of her new ledger, but only the one that serves could answer. The others now pass the question on to it, as they do for a keeper that has handed her back. A lease counts from when it was asked for, so the detour is safe. It costs up to two more calls for each renewal.
+The tests are `a_cut_between_her_two_homes_alone_costs_no_message_at_a_host_outside_their_fleet` and the next.
+
+**Still open** if the old home reaches no member that reaches the server. Two more ways were designed, and neither was built:
+
+| Way | Against it |
+|---|---|
+| The host asks her new ledger itself | Every host, clients too, would dial where a stranger says, and it still fails if the host is on the old home's side. |
+| The old home delivers such messages with no lease, and her removal waits for its word | Beside a crashed old home, a removal takes ten minutes, and across a cut her messages go on starting while an operator tries to remove her. |
+
+If neither the old home nor the host can reach her ledger, one promise must go: the messages, the order of her recipient's, the progress of other holders, or a removal in bounded time.

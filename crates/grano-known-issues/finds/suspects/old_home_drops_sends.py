@@ -2,7 +2,7 @@
 not depend on breaks nothing.
 
 Carol sends five messages one way to a pad on another node, which is busy for 12 s, and hands the pad to Alice, who calls it.
-Carol is moved. Her old home and her new one are then cut off from each other for 30 s.
+Carol is moved. Her old home is then cut off from the other members of her new ledger for 30 s.
 
 Expected: the five start, as they do if she has handed nothing on.
 Got: none starts. The old home counts them.
@@ -34,9 +34,10 @@ async def test():
     if os.environ.get("BY") == "TERM":
         old.process.terminate()
     else:
+        cuts = [pair for other in nodes[3:] for pair in ((old, other), (other, old))]
         filter_input(
-            *[f"udp sport {a.port} udp dport {b.port} drop" for a, b in ((old, new), (new, old))],
-            f"tcp dport {{ {old.port}, {new.port} }} drop",
+            *[f"udp sport {a.port} udp dport {b.port} drop" for a, b in cuts],
+            f"tcp dport {{ {old.port}, {new.port}, {nodes[4].port} }} drop",
         )
     await asyncio.sleep(30)
     if os.environ.get("BY") != "TERM":

@@ -124,6 +124,39 @@ async fn a_host_in_the_old_homes_fleet_keeps_those_messages_and_her_recipient_wa
     Ok(())
 }
 
+/// A keeper of her new ledger passes her old home's question on.
+#[tokio::test(start_paused = true)]
+async fn a_cut_between_her_two_homes_alone_costs_no_message_at_a_host_outside_their_fleet() -> Result<()> {
+    let (it, doc) = (crate::virtual_time::yard::Yard::running(1, 5).await, Doc::default());
+    let (carol, alice, bob) =
+        (it.node(0).peer("carol").await?, it.network.peer().await, it.network.peer().await);
+    let held = offer(&alice, &doc, &carol).await?;
+    held.oneway().append(25_000u32, None::<Bytes>)?;
+    held.oneway().append(0u32, None::<Bytes>)?;
+    let his = give(&carol, &held, &bob).await?.append(0u32, None::<Bytes>);
+    it.node(0).move_peer(&carol, it.key(3)).await?;
+    it.network.cut(it.node(0), it.node(3));
+    his.await?;
+    assert_eq!((doc.started(), it.node(0).stats().one_way_lost.total()), (3, 0));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn her_removal_still_ends_them_across_such_a_cut() -> Result<()> {
+    let (it, doc) = (crate::virtual_time::yard::Yard::running(1, 5).await, Doc::default());
+    let carol = it.node(0).peer("carol").await?;
+    let held = offer(&it.network.peer().await, &doc, &carol).await?;
+    (0..100).try_for_each(|_| held.oneway().append(1_000u32, None::<Bytes>))?;
+    it.node(0).move_peer(&carol, it.key(3)).await?;
+    it.network.cut(it.node(0), it.node(3));
+    sleep(20_000 * MILLISECOND).await;
+    assert!(it.node(3).remove_peer("carol").await?);
+    let started = doc.started();
+    sleep(100_000 * MILLISECOND).await;
+    assert!(doc.started() == started && started < 100, "{} after {started}", doc.started());
+    Ok(())
+}
+
 /// They cannot be piped, so they wait at their sender until the answer comes.
 #[tokio::test(start_paused = true)]
 async fn large_messages_on_a_neighbours_answer_start_or_are_counted() -> Result<()> {

@@ -99,13 +99,15 @@ pub(in crate::durable) fn remove_call(name: &str, choice: removal::Removal) -> P
 }
 
 /// From a keeper to the other members: it still delivers for these peers. See [`stays`].
+///
+/// A member that does not serve passes it on to the one that does, with the keeper's key as its last argument.
 pub(in crate::durable) fn renew_call(home: PublicKey, peers: &[PublicKey]) -> Payload {
-    request(RENEW, &[&home.0, &peers.iter().flat_map(|peer| peer.0).collect::<Vec<_>>()])
+    request(RENEW, &[&home.0, &peers.iter().flat_map(|peer| peer.0).collect::<Vec<_>>(), &[]])
 }
 
 /// The same from any earlier host of a tenant, to the members of the ledger that it has moved to.
 pub(in crate::durable) fn follow_call(notice: &Notice) -> Payload {
-    request(FOLLOW, &[&notice.address.nodes[0].key.0, &notice.host, &notice.moves.to_le_bytes()])
+    request(FOLLOW, &[&notice.address.nodes[0].key.0, &notice.host, &notice.moves.to_le_bytes(), &[]])
 }
 
 /// Asks a node whether it serves a ticket's ledger, which was restored and knows nothing of its host. Replies a `bool`.
@@ -173,16 +175,27 @@ impl NodeBootstrap {
         data::encode(&(group.peers().iter().any(|it| it.key() == peer) || stays::delivers_for(&group, peer)))
     }
 
-    fn renew(&self, from: Option<PublicKey>, call: &Payload) -> Result<Payload> {
-        let [home, peers] = arguments(call)?;
-        let (keeper, group) = from.zip(self.groups.get(&PublicKey(fixed(home)?))).ok_or_else(not_a_member)?;
+    async fn renew(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
+        let [home, peers, asker] = arguments(&call)?;
+        let (from, group) = from.zip(self.groups.get(&PublicKey(fixed(home)?))).ok_or_else(not_a_member)?;
+        let is_member = || stays::is_member(&group, from);
+        if asker.is_empty() && group.leased().is_none() && is_member() {
+            return data::encode(&stays::ask_server(&group, request(RENEW, &[home, peers, &from.0])).await);
+        }
+        let keeper = if !asker.is_empty() && is_member() { PublicKey(fixed(asker)?) } else { from };
         let peers = peers.chunks(32).map(|key| fixed(key).map(PublicKey)).collect::<Result<Vec<_>>>()?;
         data::encode(&stays::renew(&group, keeper, &peers)?)
     }
 
-    fn follow(&self, call: &Payload) -> Result<Payload> {
-        let [home, tenant, moves] = arguments(call)?;
+    async fn follow(&self, from: Option<PublicKey>, call: Payload) -> Result<Payload> {
+        let [home, tenant, moves, asker] = arguments(&call)?;
         let group = self.groups.get(&PublicKey(fixed(home)?)).ok_or_else(not_a_member)?;
+        let in_fleet = |from: &PublicKey| group.services.fleet_node(*from).is_ok();
+        if let Some(from) = from.filter(|from| asker.is_empty() && group.leased().is_none() && in_fleet(from))
+        {
+            let call = request(FOLLOW, &[home, tenant, moves, &from.0]);
+            return data::encode(&stays::ask_server(&group, call).await);
+        }
         data::encode(&stays::follow(&group, PublicKey(fixed(tenant)?), u64::from_le_bytes(fixed(moves)?))?)
     }
 
@@ -333,8 +346,8 @@ impl Servant for NodeBootstrap {
                 REMOVE => self.remove(from, call.payload).await,
                 VOUCH => Self::vouch(call.payload).await,
                 ROOM => self.room(from, &call.payload),
-                FOLLOW => self.follow(&call.payload),
-                RENEW => self.renew(from, &call.payload),
+                FOLLOW => self.follow(from, call.payload).await,
+                RENEW => self.renew(from, call.payload).await,
                 PUT_OFF => self.put_off(from, &call.payload),
                 LOST => hear_of_losses(&self.own().services.core, from, &call.payload),
                 OUTLOOK => self.outlook(from),

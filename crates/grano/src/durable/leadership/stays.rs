@@ -44,7 +44,7 @@ pub(in crate::durable) const DROPPED: PublicKey = PublicKey([0; 32]);
 
 /// The peers among those asked about that have left the ledger: each with its signed address, or none if it was removed.
 /// `None` from a member that does not serve.
-type Renewal = Option<Vec<([u8; 32], Option<Bytes>)>>;
+pub(in crate::durable) type Renewal = Option<Vec<([u8; 32], Option<Bytes>)>>;
 
 /// `None` once its home has retired.
 fn status(group: &Group) -> Option<GroupStatus> {
@@ -265,6 +265,13 @@ async fn ask(group: &Group, member: Contact, call: Payload) -> Renewal {
     let node = group.services.core.peer(&group.services.key)?;
     let answer = node.root_of(&member, member.key).call(call).await;
     answer.and_then(data::decode::<Renewal>).ok()?
+}
+
+/// For a node that may be cut off from the member that serves. Its lease counts from when it asked, so a detour is safe.
+pub(in crate::durable) async fn ask_server(group: &Group, call: Payload) -> Renewal {
+    let status = status(group)?;
+    let server = status.members.into_iter().find(|it| Some(it.id) == status.serving).map(contact);
+    timeout(LONGEST_LAPSE, ask(group, server.filter(|it| it.key != group.services.key)?, call)).await.ok()?
 }
 
 /// Answers a keeper. One that has since been replaced may keep a lease that it has.
