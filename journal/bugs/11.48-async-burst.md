@@ -16,3 +16,6 @@ Their senders now [get a count](../senders-count-starts.md) of the messages that
 
 **How much of that is JavaScript's limit.** The methods that meet at one promise are: a page runs nothing else between microtasks. Those that meet at timers are not, since a core in a worker could be told between them that the page is alive.
 Nothing less would do. A page can read a socket or a worker's messages only in tasks that wait behind the due timers, and shared memory needs cross-origin isolation, which a library cannot ask for.
+
+**Bounding the burst does not help either.** A page could start only 16 one-way methods that have not ended, and then one every 250 ms. Steps that meet again would add up to 4 s at most, if each is that short.
+But a method that sleeps for a minute still meets the 240 that started meanwhile if they wait for one promise, so the bug stays. And a page with a thousand open waits would take four minutes to start them. With a hard bound, a method that waits for a later message would hang.
