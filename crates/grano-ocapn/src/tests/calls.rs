@@ -179,7 +179,7 @@ async fn on_websocket_a_release_waits_for_a_round_trip() {
         Host::with(Config { listen: "127.0.0.1:0".parse().ok(), ..Config::default() }, PATIENCE / 2).await;
     let hints = vec!["127.0.0.1:1".into()];
     let (websocket, _) = WebSocket::bind(&Config::default(), KeyPair::generate(), hints).await.unwrap();
-    let connection = websocket.dial(host.ocapn.locator()).await.unwrap();
+    let connection = websocket.dial(host.ocapn.locator(), grano_vat::Reach::Loopback).await.unwrap().0;
     let mut wire = Site::new("a").await.wire(connection).greeted().await;
     wire.ask(Target::Export(BOOTSTRAP), fetch("echo")).await;
 
@@ -245,7 +245,7 @@ async fn a_goodbye_that_crosses_the_news_of_a_break_is_not_closed_cleanly() {
     host.ocapn.publish_as("feed", &Ref::<Any>::from_cap(feed.as_cap().through(&gate).unwrap()));
     let hints = vec!["127.0.0.1:1".into()];
     let (websocket, _) = WebSocket::bind(&Config::default(), KeyPair::generate(), hints).await.unwrap();
-    let connection = websocket.dial(host.ocapn.locator()).await.unwrap();
+    let connection = websocket.dial(host.ocapn.locator(), grano_vat::Reach::Loopback).await.unwrap().0;
     let mut wire = Site::new("a").await.wire(connection).greeted().await;
     let feed = wire.fetch("feed").await;
     wire.call(feed, vec![import(1)]).await.unwrap();
@@ -266,7 +266,7 @@ async fn an_argument_beyond_syrup_s_limits_fails_only_its_call() {
         Host::with(Config { listen: "127.0.0.1:0".parse().ok(), ..Config::default() }, PATIENCE / 2).await;
     let hints = vec!["127.0.0.1:1".into()];
     let (websocket, _) = WebSocket::bind(&Config::default(), KeyPair::generate(), hints).await.unwrap();
-    let connection = websocket.dial(host.ocapn.locator()).await.unwrap();
+    let connection = websocket.dial(host.ocapn.locator(), grano_vat::Reach::Loopback).await.unwrap().0;
     let mut wire = Site::new("a").await.wire(connection).greeted().await;
     let echo = wire.fetch("echo").await;
     let deep = (0..100).fold(import(7), |inner, _| Syrup::List(vec![inner, text("]")]));
