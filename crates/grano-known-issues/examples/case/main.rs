@@ -11,13 +11,13 @@ mod cases {
     pub mod buffered_set_is_no_repeat;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
-    pub mod deputys_alarm_outlasts_revocation;
     pub mod empty_objects_fill_memory;
     pub mod gated_send_refused_in_a_move;
     pub mod holders_share_call_keys;
     pub mod keeper_waits_for_deleted_files;
     pub mod late_answers_pass_budget;
     pub mod late_free;
+    pub mod listener_in_a_registry_goes_deaf;
     pub mod longer_wait_pays_twice;
     pub mod neighbours_share_does_not_follow;
     pub mod old_restore_revives_saved_reference;
@@ -50,10 +50,10 @@ fn main() -> Fallible<()> {
         "gated_send_refused_in_a_move" => finish(virtual_time()?, gated_send_refused_in_a_move::run()),
         "holders_share_call_keys" => finish(virtual_time()?, holders_share_call_keys::run()),
         "old_ticket_opens_namesake" => finish(virtual_time()?, old_ticket_opens_namesake::run()),
-        "deputys_alarm_outlasts_revocation" => {
-            finish(virtual_time()?, deputys_alarm_outlasts_revocation::run())
-        }
         "late_free" => late_free::run(),
+        "listener_in_a_registry_goes_deaf" => {
+            finish(virtual_time()?, listener_in_a_registry_goes_deaf::run())
+        }
         "neighbours_share_does_not_follow" => {
             finish(virtual_time()?, neighbours_share_does_not_follow::run())
         }

@@ -9,6 +9,7 @@ mod bars;
 mod ending;
 mod facets;
 pub(super) mod gates;
+mod guests;
 mod hidden;
 mod holders;
 mod inquiry;
@@ -36,6 +37,7 @@ mod upgrade;
 
 pub use self::access::{Access, access};
 pub(super) use self::facets::{deleted, resume_deletions};
+pub(super) use self::guests::Guests;
 pub(super) use self::hidden::{OneMethod, ended_as_revoked, offer_of_host};
 pub use self::holders::Holder;
 pub use self::inquiry::Share;
@@ -45,7 +47,9 @@ use self::listing::Stored;
 pub use self::mint::{Decided, Grant, Mint, Undecided};
 pub(super) use self::parents::Parents;
 pub(super) use self::quota::Root;
-pub(super) use self::remote::{RemoteParent, Signet, TenantsNotary, answer_holder, has_ended};
+pub(super) use self::remote::{
+    RemoteParent, Signet, TenantsNotary, answer_holder, has_ended, reach_of_caller,
+};
 pub(super) use self::reshares::{Wanted, all_reshares, reshares};
 pub(super) use self::saved_access::{OldAccess, SavedAccess};
 pub(super) use self::suspension::suspended;
