@@ -1,9 +1,12 @@
-//! When a ledger changes hands, all who held its objects open their tickets at once. They wait for that at their own node.
+//! When a ledger changes hands, all who held its objects open their tickets at once, and so do its tenants. They wait for
+//! that at their own node.
 //!
 //! At the server they would stand in line with everybody else, and the link would wait while their vouches were checked.
 //! And after a hand-back each would search, where now the first few find the way for the rest.
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -22,12 +25,24 @@ const LONGEST_TURN: Duration = Duration::from_millis(500);
 /// How long a turnstile that is in use stays once the home serves again.
 const SETTLING: Duration = Duration::from_secs(10);
 
-/// By a ticket's whole address, so that one ticket cannot hold up another. Each has the time when it ends.
 #[derive(Default)]
-pub(super) struct Turnstiles(Mutex<HashMap<Address, (Weak<Semaphore>, Time)>>);
+pub(super) struct Turnstiles {
+    /// By a ticket's whole address, so that one ticket cannot hold up another. Each has the time when it ends.
+    all: Mutex<HashMap<Address, (Weak<Semaphore>, Time)>>,
+    /// Until this [`Time`], this node's own tenants may be a crowd.
+    crowd_ends: AtomicU64,
+}
 
 impl Routes {
-    /// The turnstile for this ticket, unless its home serves it as usual.
+    /// This node begins to serve so many tenants, who may each open all their tickets now.
+    #[cfg(feature = "ledger")]
+    pub(crate) fn expect_openers(&self, vat: &Vat, tenants: usize) {
+        if tenants > AT_ONCE {
+            self.turnstiles.crowd_ends.store((vat.now() + SETTLING).0, Relaxed);
+        }
+    }
+
+    /// The turnstile for this ticket, unless its home serves it as usual and this node has no new crowd.
     pub(super) fn turnstile(&self, vat: &Vat, ticket: &Ticket) -> Option<Arc<Semaphore>> {
         let [home, _, ..] = ticket.nodes() else { return None };
         let is_silent = || {
@@ -35,8 +50,9 @@ impl Routes {
             let status = links.open_link(&home.key).and_then(|link| links.status(link));
             status.is_some_and(|it| it.is_bound && it.has_missed_a_heartbeat())
         };
-        let is_unsettled = self.server(home.key) != home.key || is_silent();
-        let mut turnstiles = self.turnstiles.0.lock();
+        let has_crowd = vat.now().0 < self.turnstiles.crowd_ends.load(Relaxed);
+        let is_unsettled = has_crowd || self.server(home.key) != home.key || is_silent();
+        let mut turnstiles = self.turnstiles.all.lock();
         let known = turnstiles.get(ticket.address()).and_then(|(it, ends)| Some((it.upgrade()?, *ends)));
         if !is_unsettled {
             return known.filter(|(_, ends)| vat.now() < *ends).map(|(it, _)| it);

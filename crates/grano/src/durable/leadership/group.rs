@@ -19,8 +19,8 @@ use crate::durable::objects::finding::Loaded;
 use crate::durable::records::{ObjectName, Space};
 use crate::durable::slots::Slots;
 use crate::durable::{PATIENCE, PeerEvent, Services, contact, within};
-use crate::tickets::GrantId;
 use crate::tickets::address::{Address, Notice};
+use crate::tickets::{GrantId, Routes};
 
 /// A node's own group, and those that it keeps.
 pub(in crate::durable) struct Groups {
@@ -237,6 +237,7 @@ impl Group {
         stays::allow_for_unmet(self, &term);
         let keys = term.peer_keys()?;
         self.evict(|name, peer| keys.get(name).is_none_or(|key| key.public() != peer.key()));
+        Routes::of(&self.services.core).expect_openers(&self.services.core, keys.len());
         let mut keys = keys.into_iter();
         while keys.len() > 0 {
             self.adopt_few(&term, keys.by_ref().take(PEERS_AT_ONCE).collect())?;
