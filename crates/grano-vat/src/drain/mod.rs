@@ -42,6 +42,6 @@ pub(crate) use self::intake::{Intake, tick};
 pub(crate) use self::leaving::Stopping;
 pub use self::losses::is_owed_work;
 pub(crate) use self::shares::{ShutGates, ThroughGates};
-pub use self::steps::{Behind, Drain, Progress};
+pub use self::steps::{Behind, Drain, LONGEST_HOLD, Progress};
 pub use self::unsent::CountedOpen;
 pub(crate) use self::unsent::UnsentSend;

@@ -29,6 +29,7 @@
 //! | `i` | `None` once every grant is indexed, and until then the key of the last that is |
 //! | `l` | the lease of the links over which other nodes may hold this ledger's gates |
 //! | `L` | the same for the links over which its tenants' notices may be waiting at listeners |
+//! | `w` | in place of those two: what a planned hand-over has [left](crate::durable::leadership::loans::Remainder) of an earlier term's wait for them |
 //! | `k` | nothing: a keeper may still host the peers |
 //! | `K` | nothing: so may one that is no longer a member |
 //! | `W` any tenant's public key | at a seed, or where it was removed: that tenant's signed address |
@@ -55,6 +56,7 @@ pub(super) const DELETIONS: &[u8] = b"f";
 pub(super) const INDEXED: &[u8] = b"i";
 pub(super) const LENT: &[u8] = b"l";
 pub(super) const NOTIFIED: &[u8] = b"L";
+pub(super) const REMAINDER: &[u8] = b"w";
 pub(super) const KEPT: &[u8] = b"k";
 pub(super) const DROPPED: &[u8] = b"K";
 pub(super) const NOTICES: &[u8] = b"W";

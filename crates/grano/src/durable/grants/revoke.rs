@@ -31,7 +31,14 @@ impl Peer {
         let mut is_unsure = false;
         let outcome = tokio::select! {
             biased;
-            term = tenant.serving() => async { tenant.revoke_one(&term?, id).await }.await,
+            term = tenant.serving() => async {
+                let term = term?;
+                tokio::select! {
+                    biased;
+                    found = tenant.revoke_one(&term, id) => found,
+                    why = term.until_old_loans_stall_move() => Err(why),
+                }
+            }.await,
             found = tenant.revoke_at_keeper(id, &mut is_unsure) => found,
         };
         match outcome {

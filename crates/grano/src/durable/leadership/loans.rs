@@ -2,15 +2,19 @@
 //!
 //! Such gates outlive their leadership by a little. The next leader serves at once, but acknowledges no revocation
 //! until they must have closed. If another node lent them, its facets' forwards wait too.
-//! The mark is cleared when nothing has been lent for a while, so most never wait.
+//! The mark is cleared when nothing has been lent for a while, so most never wait. A planned hand-over clears it too.
 //! A second mark does the same for notices, which may be waiting at a busy listener. It holds up no forward.
 //! A third does it for the peers that a keeper hosted, since their ungated objects need no lease.
 
+use std::future::pending;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use grano_ledger::Batch;
-use grano_vat::{LONGEST_LAPSE, PublicKey, Result, Time, Vat};
+use grano_vat::{
+    Error, ErrorKind, LONGEST_HOLD, LONGEST_LAPSE, PublicKey, Result, Time, Vat, host_leaving, turn,
+};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::durable::leadership::tenancy::Tenancy;
@@ -37,10 +41,45 @@ pub(in crate::durable) fn longest_loan(lease: Duration) -> Duration {
     with_margin(lease + LONGEST_LAPSE)
 }
 
+/// What was left of a term's wait for earlier ones, when its own gates had all been closed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(in crate::durable) struct Remainder {
+    /// The longest that those had.
+    lease: Duration,
+    for_gates: Duration,
+    /// For notices too.
+    for_all: Duration,
+}
+
 impl LeaderTerm {
+    /// When the gates that the ledger's earlier terms have lent must have closed.
+    fn old_gates_end(&self) -> Option<Instant> {
+        let left = self.remainder.map(|it| with_margin(it.for_gates));
+        self.old_lease.map(longest_loan).max(left).map(|wait| self.began + wait)
+    }
+
     fn old_loans_end(&self) -> Option<Instant> {
         let brought = self.tenancy.as_ref().and_then(|it| it.old_loans_end());
-        self.old_lease.max(self.old_notices).map(|lease| self.began + longest_loan(lease)).max(brought)
+        let left = self.remainder.map(|it| with_margin(it.for_all));
+        self.old_lease
+            .max(self.old_notices)
+            .map(longest_loan)
+            .max(left)
+            .map(|wait| self.began + wait)
+            .max(brought)
+    }
+
+    /// Completes if the running method would keep a move's hold waiting for those until the cut interrupted it.
+    pub async fn until_old_loans_stall_move(&self) -> Error {
+        let outlasts_hold = || self.old_loans_end().is_some_and(|end| end > Instant::now() + LONGEST_HOLD);
+        if outlasts_hold() && turn::is_in_call() {
+            host_leaving().await;
+            if outlasts_hold() {
+                let why = "the peer is moving, and other nodes may still hold its gates: try again";
+                return Error::new(ErrorKind::OutcomeUnknown, why);
+            }
+        }
+        pending().await
     }
 
     /// Whether an earlier leader or home may still run anything for a peer, or another node through its gates.
@@ -57,7 +96,7 @@ impl LeaderTerm {
 
     /// In a tenant's term: holds its forwards while gates that were lent from another node may be open.
     pub fn hold_forwards(&self, tenancy: &Tenancy, core: &Vat) {
-        let of_member = self.old_lease.filter(|_| self.was_kept).map(|it| self.began + longest_loan(it));
+        let of_member = self.old_gates_end().filter(|_| self.was_kept);
         for (tenure, end) in [(&tenancy.ledgers.tenure, of_member), (&self.tenure, tenancy.old_loans_end())] {
             if let Some(left) = end.and_then(|end| end.checked_duration_since(Instant::now())) {
                 tenure.hold_forwards_until(core.now() + left);
@@ -95,23 +134,36 @@ impl LeaderTerm {
 
     pub fn longest_lease(&self, core: &Vat) -> Duration {
         let brought = self.tenancy.as_ref().and_then(|it| it.arrival.lent);
-        core.config().lease.max(self.old_lease.max(self.old_notices).max(brought).unwrap_or_default())
+        let old = [self.old_lease, self.old_notices, self.remainder.map(|it| it.lease), brought];
+        old.into_iter().flatten().fold(core.config().lease, Ord::max)
     }
 
-    /// Ends the term's gates before a hand-over or a stop. If their holders confirm that at once, the next leader need
-    /// not wait for them.
+    /// Ends the term's gates before a hand-over or a stop. If their holders confirm that at once, the next leader waits
+    /// only for what this one still had to.
     pub async fn close_loans(&self) {
         let marks = [records::LENT, records::NOTIFIED];
         let is_marked = marks.iter().any(|it| matches!(self.read::<Duration>(it), Ok(Some(_))));
-        if is_marked && self.old_loans_end().is_none_or(|end| end <= Instant::now()) {
+        if is_marked || self.remainder.is_some() {
             self.tenure.end(moved());
             if timeout(FOR_HOLDERS, until(|| !self.tenure.has_holders())).await.is_ok() {
                 let mut batch = Batch::new();
                 marks.iter().for_each(|it| batch.delete(it));
+                match self.remainder_now() {
+                    Some(left) => batch.put(records::REMAINDER, &records::to_bytes(&left)),
+                    None => batch.delete(records::REMAINDER),
+                }
                 // If it is lost, the mark only costs time.
                 let _ = timeout(FOR_HOLDERS, async { self.write(batch)?.await }).await;
             }
         }
+    }
+
+    fn remainder_now(&self) -> Option<Remainder> {
+        let now = Instant::now();
+        let left =
+            |end: Option<Instant>| end.map_or(Duration::ZERO, |end| end.saturating_duration_since(now));
+        let (for_gates, for_all) = (left(self.old_gates_end()), left(self.old_loans_end()));
+        (!for_all.is_zero()).then(|| Remainder { lease: self.longest_lease(&self.core), for_gates, for_all })
     }
 
     /// Clears it once no keeper has a lease, and makes it again when one asks for a lease.
@@ -168,8 +220,14 @@ impl LeaderTerm {
     /// Keeps the other marks in the ledger for as long as they are needed. It returns only if a write fails.
     pub async fn mark_loans(&self, core: &Vat) -> Result<()> {
         let lease = self.longest_lease(core);
-        let mut is_marked = self.old_lease.is_some();
+        let (mut is_marked, mut has_remainder) = (self.old_lease.is_some(), self.remainder.is_some());
         loop {
+            if has_remainder && self.remainder_now().is_none() {
+                let mut batch = Batch::new();
+                batch.delete(records::REMAINDER);
+                self.write(batch)?.await?;
+                has_remainder = false;
+            }
             if self.is_at_home(core) {
                 self.review_kept_mark(core).await?;
             }

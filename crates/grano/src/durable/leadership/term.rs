@@ -20,6 +20,7 @@ use crate::durable::files;
 use crate::durable::grants::Shares;
 use crate::durable::grants::gates::GrantGates;
 use crate::durable::leadership::admission::{Admission, Budget, Place};
+use crate::durable::leadership::loans::Remainder;
 use crate::durable::leadership::tenancy::Tenancy;
 use crate::durable::ledger_error;
 use crate::durable::moves::Moves;
@@ -74,6 +75,7 @@ pub(in crate::durable) struct Common {
     pub old_lease: Option<Duration>,
     /// The same for its notices that may be waiting at listeners.
     pub old_notices: Option<Duration>,
+    pub remainder: Option<Remainder>,
     /// A keeper has led lately, or does now.
     pub was_kept: bool,
     /// The ledger has that mark now.
@@ -160,6 +162,7 @@ impl LeaderTerm {
             began: Instant::now(),
             old_lease: None,
             old_notices: None,
+            remainder: None,
             was_kept: false,
             is_marked_kept: false.into(),
             has_dropped: false,
@@ -202,10 +205,10 @@ impl LeaderTerm {
             batch.clear_stale();
             term.write(batch)?.await?;
         }
-        let old_notices = term.read(records::NOTIFIED)?;
+        let (old_notices, remainder) = (term.read(records::NOTIFIED)?, term.read(records::REMAINDER)?);
         term.tenure.hold_notices();
         let it = Arc::get_mut(&mut term.common).expect("it has no tenant yet");
-        it.old_notices = old_notices;
+        (it.old_notices, it.remainder) = (old_notices, remainder);
         (it.old_lease, it.was_kept, it.has_dropped) = (old_lease, was_kept, has_dropped);
         it.is_marked_kept = was_kept.into();
         Ok(term)
