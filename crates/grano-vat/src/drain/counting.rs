@@ -8,11 +8,12 @@ use grano_proto::PeerId;
 use grano_wire::PublicKey;
 
 use crate::call::{Message, Pending, Promise, Resolver, Route};
-use crate::cap::{Cap, Kind};
+use crate::cap::{Cap, Kind, Session};
 use crate::flat::{self, Section};
 use crate::owed::{Account, Reach, Rounds, Token, Tokens};
 use crate::peer::Peer;
 use crate::vat::Vat;
+use crate::wait::{either, until};
 
 /// How long an answer that a one-way message has as an argument counts. It may be a long poll's.
 pub const FOR_ARGUMENTS: Duration = Duration::from_secs(10);
@@ -127,6 +128,7 @@ impl Pending {
             _ if self.is_standby => Reach::Standby,
             true if self.leads_elsewhere(&account) => Reach::SendElsewhere,
             true => Reach::PromisedSend,
+            false if self.leads_elsewhere(&account) => Reach::CallElsewhere,
             false => Reach::Promise,
         };
         Some((account.tokens.token(reach, message.cause), account))
@@ -181,14 +183,17 @@ impl Resolver {
     }
 }
 
-impl Peer {
-    /// Counts a pending argument of a one-way message as if that waited on it, for as long as the result runs.
-    pub(crate) fn count_argument(&self) -> impl Future<Output = ()> + Send + use<> {
-        let mut promised = self.owed.tokens.promised();
-        promised.tokens.push(self.owed.tokens.token(Reach::Promise, None));
-        let (vat, end) = (self.vat.clone(), self.vat.now() + FOR_ARGUMENTS);
+impl Session {
+    /// Counts a pending argument of a one-way message as if that waited on it, for as long as the result runs. Nothing
+    /// comes of it once the session has broken.
+    pub(crate) fn count_argument(self: &Arc<Self>) -> impl Future<Output = ()> + Send + use<> {
+        let tokens = &self.local.owed.tokens;
+        let mut promised = tokens.promised();
+        promised.tokens.push(tokens.token(Reach::Promise, None));
+        let (session, end) = (self.clone(), self.vat.now() + FOR_ARGUMENTS);
         async move {
-            vat.timers.until(end).await;
+            let broken = until(&session.room, || session.failure.get().is_some());
+            either(session.vat.timers.until(end), broken).await;
             drop(promised);
         }
     }

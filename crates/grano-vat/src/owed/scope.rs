@@ -65,6 +65,7 @@ impl Extent {
             Reach::SendElsewhere => self.reaches_elsewhere(),
             // One tenant's move must not wait for all its neighbours' calls.
             Reach::Promise => !self.is_one_tenant(),
+            Reach::CallElsewhere => !self.is_one_tenant() && self.reaches_elsewhere(),
             Reach::Nobody | Reach::Tenure(_) | Reach::Tenures | Reach::Standby => false,
         }
     }
