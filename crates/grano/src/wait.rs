@@ -36,7 +36,8 @@ pub(crate) async fn finish(drain: &mut Drain, mut is_called_off: impl FnMut(&Dra
         if progress != Progress::Working || is_called_off(drain) {
             return progress;
         }
-        sleep(if drain.is_slicing() { SHORTEST_REST } else { rest_after(look, began) }).await;
+        sleep(if drain.is_slicing() { SHORTEST_REST.max(look.elapsed()) } else { rest_after(look, began) })
+            .await;
     }
 }
 

@@ -9,7 +9,7 @@ use grano_wire::Shutting;
 use crate::vat::State;
 
 pub(super) const TENANTS_AT_ONCE: usize = 128;
-/// A review looks at this many senders at most, and ends once it has found `STILL_AWAITED` that have yet to finish.
+/// A review looks at this many senders at most. Any slice ends once it has found `STILL_AWAITED` that have yet to finish.
 const SENDERS_AT_ONCE: usize = 1024;
 const STILL_AWAITED: usize = 512;
 
@@ -104,8 +104,9 @@ impl Roll {
     /// Asks one slice. Returns whether the pass is over.
     pub fn ask_some(&mut self, state: &mut State, is_stop: bool) -> bool {
         self.now = self.now.max(state.host.awake);
-        for peer in
-            self.unasked.split_off(self.unasked.len().saturating_sub(TENANTS_AT_ONCE)).into_iter().rev()
+        let (mut tenants, most) = (0..TENANTS_AT_ONCE, self.senders.len() + STILL_AWAITED);
+        while self.senders.len() < most
+            && let Some(peer) = tenants.next().and_then(|_| self.unasked.pop())
         {
             let Some(tenant) = state.host.live_peer(peer) else { continue };
             // Otherwise each client that closes would have its server ask all the others.

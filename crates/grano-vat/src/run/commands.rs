@@ -66,7 +66,7 @@ fn obey_some(state: &mut State) -> bool {
             Command::Refuse(peer, refused) => state.refuse(peer, refused.0, Some(refused.1)),
             Command::Tick => state.host.vat.upgrade().into_iter().for_each(|vat| vat.tick_worker(state)),
             Command::Unhold(hold) => state.unhold(hold),
-            Command::Task(None, task) => state.host.push(Effect::Chore(Box::new(move || _ = task.run()))),
+            Command::Task(None, task) => state.host.push_task(task),
             Command::Task(Some(peer), task)
                 if state.host.is_closed && state.host.vat().are_tasks_cancelled() =>
             {

@@ -140,6 +140,9 @@ impl Vat {
                 Job::Effects => {
                     let count = state.host.effects.len().min(EFFECTS_PER_JOB);
                     effects.extend(state.host.effects.drain(..count));
+                    if let Some(task) = state.host.crowd.pop_front() {
+                        state.host.effects.push_back(task);
+                    }
                     done += count - 1;
                     state.unlocked(|| effects.drain(..).for_each(Effect::run));
                 }

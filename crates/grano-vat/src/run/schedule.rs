@@ -58,6 +58,8 @@ const FREEING: usize = 2;
 /// The node's own peer waits behind no more peers than this. It carries the ledger's heartbeats, and a round of
 /// hundreds of busy tenants can outlast those. Strangers can call it too, so it does not go first.
 const AHEAD_OF_OWN_PEER: usize = 4;
+/// A task of the node's own does not join more effects than this.
+const CROWD: usize = 64;
 pub(crate) const REMAINS_PER_JOB: usize = 64;
 /// However busy a node is, slow work gets a job after this many others, and one for each [`SLOW_JOB_GAP`].
 const STEPS_PER_SLOW_JOB: usize = 128;
@@ -310,6 +312,17 @@ impl Tables {
         self.effects.push_back(effect);
         if self.effects.len() == 1 {
             self.env.wake();
+        }
+    }
+
+    /// For a task of the node's own. The end of a ledger's term wakes one for each of its gates, and no reply must wait
+    /// behind those. So a crowd joins the effects one at a time.
+    pub(crate) fn push_task(&mut self, task: Runnable) {
+        let run = Effect::Chore(Box::new(move || _ = task.run()));
+        if self.effects.len() < CROWD && self.crowd.is_empty() {
+            self.push(run)
+        } else {
+            self.crowd.push_back(run)
         }
     }
 

@@ -11,6 +11,7 @@ mod net;
 #[path = "../strangers/node.rs"]
 mod node;
 mod quiet;
+mod returns;
 mod shedding;
 #[expect(dead_code)]
 #[path = "../strangers/stranger.rs"]

@@ -19,7 +19,9 @@ use crate::durable::{fleet, grants, moves, records};
 const FOR_A_NEWER_MEMBER: Duration = Duration::from_secs(3);
 
 /// How many of a keeper's guests leave between two rests.
-const LEAVE_AT_ONCE: usize = 256;
+const LEAVE_AT_ONCE: usize = 128;
+/// How many times as long as they took it then rests.
+const REST: u32 = 4;
 
 pub(in crate::durable) async fn run(ledger: Ledger, groups: Arc<Groups>) {
     let mut serving = JoinSet::new();
@@ -49,7 +51,7 @@ async fn serve(groups: Arc<Groups>, group: Arc<Group>, leadership: Leadership) {
 
 /// At home the peers stay, because their other objects need no ledger.
 ///
-/// Removing them holds every worker, so it rests for half the time. It does not if a removal elsewhere may be about to
+/// Removing them holds every worker, and leaves them more to do, so it mostly rests. It does not if a removal elsewhere may be about to
 /// count on their having gone.
 async fn see_off(group: &Arc<Group>) {
     let (core, peers) = (&group.services.core, group.peers());
@@ -60,7 +62,7 @@ async fn see_off(group: &Arc<Group>) {
         group.evict_moved(|peer| keys.contains(&peer.key()));
         stays::keep_leased(group, some.iter().map(|peer| Arc::downgrade(peer.raw())).collect(), expiry, None);
         if some.len() == LEAVE_AT_ONCE && core.now() + LONGEST_LAPSE / 2 < expiry {
-            tokio::time::sleep(core.now() - began).await;
+            tokio::time::sleep(REST * (core.now() - began)).await;
         }
     }
 }

@@ -51,6 +51,8 @@ struct Register {
     serial: AtomicU64,
     /// Notified whenever an instance has been dropped, or is late.
     changed: Notify,
+    /// The many threads that drop instances take turns at the workers' locks, or they would crowd the workers out.
+    pausing: Mutex<()>,
 }
 
 impl Register {
@@ -137,9 +139,11 @@ impl Old {
         };
         // A restore function may have returned a neighbour's object.
         let is_own = object.local_peer().is_some_and(|it| it.key() == self.tenant);
+        let turn = self.register.pausing.lock();
         let Some(pause) = object.pause().filter(|_| is_own) else { return true };
         // First, since its last method may hand it out.
         let is_idle = pause.is_idle();
+        drop(turn);
         object.may_be_held() || is_idle && pause.empty() || {
             // The program may have called it before it was minted.
             pause.end_reading_calls();
