@@ -74,10 +74,7 @@ fn obey_some(state: &mut State) -> bool {
                 state.host.list(peer);
             }
             Command::Task(Some(peer), task) => state.host.queue_task(peer, task),
-            Command::Dispose(peer, remains) => {
-                state.host.tenant(peer).remains.push(remains);
-                state.host.list(peer);
-            }
+            Command::Dispose(peer, remains) => state.host.queue_remains(peer, remains),
             Command::MethodEnded(peer, bytes, method, timed) => {
                 timed.into_iter().for_each(|it| state.host.time_ending(peer.id, it, method.is_some()));
                 state.host.tenant(peer.id).methods -= 1;

@@ -58,7 +58,7 @@ const FREEING: usize = 2;
 /// The node's own peer waits behind no more peers than this. It carries the ledger's heartbeats, and a round of
 /// hundreds of busy tenants can outlast those. Strangers can call it too, so it does not go first.
 const AHEAD_OF_OWN_PEER: usize = 4;
-/// A task of the node's own does not join more effects than this.
+/// Work that nobody is waiting for does not join a line that is this long.
 const CROWD: usize = 64;
 pub(crate) const REMAINS_PER_JOB: usize = 64;
 /// However busy a node is, slow work gets a job after this many others, and one for each [`SLOW_JOB_GAP`].
@@ -122,7 +122,7 @@ pub(crate) fn next_job(state: &mut State, now: Time) -> Option<Job> {
             .or_else(|| effects(state)),
         _ => urgent(state).or_else(|| tenants(state)).or_else(|| effects(state)),
     };
-    job.or_else(|| next_slow_job(state, now))
+    job.or_else(|| next_tenant_job::<FREEING>(state, now)).or_else(|| next_slow_job(state, now))
 }
 
 #[inline]
@@ -323,6 +323,19 @@ impl Tables {
             self.push(run)
         } else {
             self.crowd.push_back(run)
+        }
+    }
+
+    /// A dead holder may leave some to each of thousands of peers, and no message must wait for a round of those.
+    #[inline]
+    pub(crate) fn queue_remains(&mut self, peer: PeerId, remains: Box<dyn Send>) {
+        self.tenant(peer).remains.push(remains);
+        if self.runnable[ALL].len() + self.shifts.resting.len() < CROWD
+            && self.runnable[FREEING].len() < CROWD
+        {
+            self.list(peer);
+        } else if !std::mem::replace(&mut self.tenant(peer).is_listed[FREEING], true) {
+            self.line_up(FREEING, peer);
         }
     }
 
