@@ -93,6 +93,11 @@ impl Scene {
         Ok(self.cluster.await_takeover().await)
     }
 
+    async fn hand_back(&self) {
+        self.cluster.network().heal();
+        self.cluster.await_home().await;
+    }
+
     /// Alice keeps calling. Nothing starts once either of two revocations at `carol` has returned.
     async fn revoke_at(&self, carol: &Peer, tally: &Ref<Tally>) -> Result<()> {
         let revoke = async |after| {
@@ -361,19 +366,15 @@ async fn a_lone_node_whose_holders_have_closed_its_gates_revokes_at_once_after_a
 
 #[tokio::test(start_paused = true)]
 async fn a_hand_over_passes_on_what_is_left_of_the_wait_for_an_earlier_terms_gates() -> Result<()> {
-    for (after, moves) in [(0, 1), (9, 1), (4, 2)] {
-        let mut it = Scene::new().await?;
+    for (after, moves_on) in [(0, false), (9, false), (4, true)] {
+        let it = Scene::new().await?;
         let tally = it.tally().await?;
-        it.cut_dave_off_from_the_home();
-        it.restart().await;
+        it.depose_the_home();
+        it.cluster.await_takeover().await;
         let began = Instant::now();
         sleep(Duration::from_secs(after)).await;
-        let mut carol = it.hand_over().await?;
-        if moves == 2 {
-            it.cluster.node(0).undrain();
-            it.cluster.await_home().await;
-            carol = it.cluster.carol().await;
-        }
+        it.hand_back().await;
+        let carol = if moves_on { it.hand_over().await? } else { it.cluster.carol().await };
         it.revoke_at(&carol, &tally).await?;
         assert!((18..21).contains(&began.elapsed().as_secs()), "{:?} after {after} s", began.elapsed());
     }
@@ -391,14 +392,14 @@ impl Warden {
 
 #[tokio::test(start_paused = true)]
 async fn a_method_that_waits_for_an_earlier_terms_gates_keeps_no_hold_waiting() -> Result<()> {
-    let mut it = Scene::new().await?;
+    let it = Scene::new().await?;
     let tally = it.tally().await?;
-    it.cut_dave_off_from_the_home();
-    let carol = it.restart().await;
+    it.depose_the_home();
+    let carol = it.cluster.await_takeover().await;
     let warden = give(&carol, &carol.host(Warden), &it.cluster.alice).await?;
     let revoking = warden.revoke(it.grant.id());
     sleep(Duration::from_secs(1)).await;
-    let carol = timeout(Duration::from_secs(2), it.hand_over()).await.expect("the hold is short")?;
+    timeout(Duration::from_secs(3), it.hand_back()).await.expect("the hold is short");
     assert!(revoking.await.is_err());
-    it.revoke_at(&carol, &tally).await
+    it.revoke_at(&it.cluster.carol().await, &tally).await
 }
