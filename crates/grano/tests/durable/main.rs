@@ -33,6 +33,7 @@ mod notices;
 mod objects;
 mod outages;
 mod output;
+mod own_holds;
 mod panics;
 mod parents;
 mod paused;
