@@ -110,6 +110,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A move waits for a lull](a-move-waits-for-a-lull.md)
 - [A move waits for no lull](moving-without-a-lull.md)
 - [A move waits for its direct senders](waiting-for-direct-senders.md)
+- [A move shuts gifts first](gifts-are-shut-first.md)
 - [A keeper delivers for a guest only under a lease, also while it stops](stays-end-with-their-lease.md)
 
 ### Overload and memory
