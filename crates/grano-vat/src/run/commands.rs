@@ -66,7 +66,7 @@ fn obey_some(state: &mut State) -> bool {
             Command::Refuse(peer, refused) => state.refuse(peer, refused.0, Some(refused.1)),
             Command::Tick => state.host.vat.upgrade().into_iter().for_each(|vat| vat.tick_worker(state)),
             Command::Unhold(hold) => state.unhold(hold),
-            Command::Task(None, task) => state.host.push(Effect::Chore(Box::new(move || _ = task.run()))),
+            Command::Task(None, task) => state.host.push_task(task),
             Command::Task(Some(peer), task)
                 if state.host.is_closed && state.host.vat().are_tasks_cancelled() =>
             {
@@ -74,10 +74,7 @@ fn obey_some(state: &mut State) -> bool {
                 state.host.list(peer);
             }
             Command::Task(Some(peer), task) => state.host.queue_task(peer, task),
-            Command::Dispose(peer, remains) => {
-                state.host.tenant(peer).remains.push(remains);
-                state.host.list(peer);
-            }
+            Command::Dispose(peer, remains) => state.host.queue_remains(peer, remains),
             Command::MethodEnded(peer, bytes, method, timed) => {
                 timed.into_iter().for_each(|it| state.host.time_ending(peer.id, it, method.is_some()));
                 let tenant = state.host.tenant(peer.id);
