@@ -12,6 +12,7 @@ use grano_proto::{PeerId, Resource};
 use super::steps::{Drain, LONGEST_HOLD, Progress};
 use crate::moving::Parked;
 use crate::owed::{PATIENCE, Step};
+use crate::vat::Tables;
 use crate::workers::Whole;
 
 /// See [`Scope::is_hurried`](crate::owed::Scope::is_hurried).
@@ -82,7 +83,11 @@ impl Drain {
 
     /// Such a turn could not be ended, and might save too late.
     fn has_starting_turn(&self, state: &Whole<'_>, abandoned: &BTreeSet<Option<PeerId>>) -> bool {
-        let mut starting = state.tenants().filter(|it| it.starting > 0).filter_map(|it| it.peer.upgrade());
+        let mut starting = state
+            .tables()
+            .flat_map(Tables::stirred_tenants)
+            .filter(|it| it.1.starting > 0)
+            .filter_map(|it| it.1.peer.upgrade());
         starting.any(|it| self.extent.has(Some(it.id)) && !abandoned.contains(&Some(it.id)))
     }
 

@@ -81,11 +81,11 @@ impl Mailbox {
 impl Tables {
     /// Has every message that was set aside looked at again.
     fn wake_held(&mut self) {
-        let tenants = (0..).map(PeerId).zip(&self.tenants);
-        let holding = tenants.filter(|(_, it)| {
-            it.as_ref().is_some_and(|it| !it.mailbox.aside.is_empty() || !it.mailbox.sidings.is_empty())
-        });
-        self.sleepers.extend(holding.map(|(id, _)| id));
+        let holding = self
+            .stirred_tenants()
+            .filter(|(_, it)| !it.mailbox.aside.is_empty() || !it.mailbox.sidings.is_empty());
+        let holding = Vec::from_iter(holding.map(|(id, _)| id));
+        self.sleepers.extend(holding);
     }
 
     /// At a stop's cut. Their senders would otherwise hear of the break before the mailbox had been swept.

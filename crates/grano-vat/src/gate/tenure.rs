@@ -168,10 +168,14 @@ impl Tenure {
     }
 
     /// Makes that cut. Only a drain may, unless a stop has made its own.
-    pub fn stop_work(&self) {
+    pub fn stop_work(self: &Arc<Self>) {
         self.has_stopped_work.store(true, SeqCst);
-        notify_all(&self.changed);
-        self.parts().iter().for_each(|part| notify_all(&part.changed));
+        // Each gate may have a watcher, so they are woken once the workers are free.
+        let tenure = self.clone();
+        crate::flat::run(move || {
+            notify_all(&tenure.changed);
+            tenure.parts().iter().for_each(|part| notify_all(&part.changed));
+        });
     }
 
     /// Whether the lease covers `now`.

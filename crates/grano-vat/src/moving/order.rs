@@ -103,7 +103,10 @@ impl Tables {
 
     /// Shows each message that waits for a tenant with followers, and whether the hold must finish it.
     fn review_unfinished(&mut self, scope: &Scope, mut look: impl FnMut(&mut Delivery, bool)) {
-        for tenant in self.tenants.iter_mut().flatten() {
+        for peer in
+            BTreeSet::from_iter(self.stirred_tenants().filter(|it| !it.1.mailbox.is_empty()).map(|it| it.0))
+        {
+            let tenant = self.tenant(peer);
             if tenant
                 .peer
                 .upgrade()
@@ -136,9 +139,9 @@ impl Whole<'_> {
         };
         let mut has_woken = false;
         for tables in self.tables_mut() {
-            let tenants = (0..).map(PeerId).zip(&tables.tenants).filter(|(id, it)| {
-                it.as_ref().is_some_and(|it| has_some(&it.mailbox)) && !abandoned.contains(&Some(*id))
-            });
+            let tenants = tables
+                .stirred_tenants()
+                .filter(|(id, it)| has_some(&it.mailbox) && !abandoned.contains(&Some(*id)));
             for peer in Vec::from_iter(tenants.map(|(id, _)| id)) {
                 tables.wake_tenant(peer);
                 has_woken = true;

@@ -337,6 +337,7 @@ impl Tables {
         {
             self.list(peer);
         } else if !std::mem::replace(&mut self.tenant(peer).is_listed[FREEING], true) {
+            self.stir(peer);
             self.line_up(FREEING, peer);
         }
     }

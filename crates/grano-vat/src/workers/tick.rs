@@ -50,6 +50,15 @@ impl Tables {
         }
     }
 
+    /// Every peer that has a message or a job here, and those that have had one since the last tick.
+    pub(crate) fn stirred_tenants(&self) -> impl Iterator<Item = (PeerId, &Tenant)> {
+        debug_assert!(
+            self.tenants.iter().flatten().all(|it| it.is_stirred || it.mailbox.is_empty() && it.running == 0)
+        );
+        effort::touch(self.stirred.len());
+        self.stirred.iter().filter_map(|&peer| Some((peer, self.tenants.get(peer.0 as usize)?.as_deref()?)))
+    }
+
     /// Each once, and none that has gone.
     fn take_stirred(&mut self) -> Vec<PeerId> {
         let mut peers = std::mem::take(&mut self.stirred);
