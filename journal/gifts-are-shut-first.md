@@ -13,7 +13,7 @@ A move waits 4 s for a hand-off's recipient who has yet to come, since he may ha
 | A Shut at the next tick for each new holder, with no change to descriptors | She makes open certificates until then, and one lost recipient brings the second wait back. |
 | **A level of its own, *gifts*, in Shut and in the descriptors** | Chosen. |
 
-After catching up, a move has its senders make only shut certificates, and pass references that follow as promises. It waits once, for the recipients of the earlier ones. Then it shuts the rest, as before.
+After catching up, a move has its senders make only shut certificates. It waits once, for the recipients of the earlier ones. Then it shuts the rest, as before.
 
 **Nothing but time rests on the new level.** The last Shut still has each giver tell of her open certificates, and still waits for any that is under 4 s old. So a race that leaves a giver open costs a wait, and loses no message. That is why the level needs no answer of its own kind, and no row at the sender: she keeps a flag in a session that may be dropped, and each new export sets it again.
 
@@ -22,9 +22,10 @@ After catching up, a move has its senders make only shut certificates, and pass 
 - **A third round can meet a third dead holder.** `holders_that_keep_dying_delay_a_stop_by_two_leases` would have become three. So the new round waits only 4 s for a silent holder, whom the last one awaits anyway. A stop with no successor keeps its two rounds.
 - **A sender who has stayed shut with a backlog** used to be opened and shut again in one poll. With a round in between she could have built the backlog up again each time. She is now opened only if the move is not shutting.
 - **A session that had answered was not asked again** while its recipients were awaited, so a second drain took the old answer for its own. It is asked anew.
+- **References that follow were first put off from this level on,** as they are once all is shut. That paused their shares for the whole wait, and a job of the leaving tenant's that needed one stood still with it ([4.1210](bugs/4.1210-move-waits-for-a-put-off-hand-off.md)). A giver who has such a reference now makes open certificates until the last Shut, so her lost recipient can still cost the second wait.
 
 ## Cost
 
-A move takes a round trip and a pass over its senders more. While it waits for a recipient, a reference that is handed on refuses one-way messages until it has reached its host, and shares of references that follow pause. Under a crowd whose members keep dying it takes 4 s more.
+A move takes a round trip and a pass over its senders more. While it waits for a recipient, a reference that is handed on refuses one-way messages until it has reached its host. Under a crowd whose members keep dying it takes 4 s more.
 
 **Tests.** `tests/durable/gifts_first.rs`.

@@ -9,7 +9,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use grano_wire::{Frame, Time};
+use grano_wire::{ExportId, Frame, Time};
 
 use crate::host::Host;
 use crate::ids::{Lane, SessionSlot};
@@ -20,15 +20,16 @@ use crate::session::gifts::count_down;
 /// The giver.
 impl<H: Host> Link<H> {
     pub(crate) fn set_gifts_shut(&mut self, s: SessionSlot, are_shut: bool) {
-        let shared = &self.sessions[s].shared;
-        if H::shuts_gifts(shared).swap(are_shut, SeqCst) && !are_shut {
-            self.host.has_room(shared);
-        }
+        H::shuts_gifts(&self.sessions[s].shared).store(are_shut, SeqCst);
     }
 
+    /// One who has an import that follows goes on until she is shut. Its recipient must not be refused, and to put its
+    /// hand-off off could hold up work that the move is waiting for.
     #[inline]
     pub(crate) fn are_gifts_shut(&self, s: SessionSlot) -> bool {
-        H::shuts_gifts(&self.sessions[s].shared).load(SeqCst) || self.is_shut(s)
+        let has_none =
+            || self.following.imports.range((s, ExportId::ROOT)..=(s, ExportId(u64::MAX))).next().is_none();
+        H::shuts_gifts(&self.sessions[s].shared).load(SeqCst) && has_none() || self.is_shut(s)
     }
 
     /// Counts a new certificate if it is open, and returns whether it is shut. One that `has_waited` stands for a

@@ -16,6 +16,7 @@ mod held_up;
 mod latecomers;
 mod limits;
 mod listeners;
+mod lost_recipients;
 mod mixtures;
 mod order;
 mod passes;
