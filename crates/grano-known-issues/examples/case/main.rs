@@ -19,6 +19,7 @@ mod cases {
     pub mod late_free;
     pub mod listener_in_a_registry_goes_deaf;
     pub mod longer_wait_pays_twice;
+    pub mod move_waits_for_put_off_hand_off;
     pub mod neighbours_share_does_not_follow;
     pub mod old_restore_revives_saved_reference;
     pub mod old_ticket_opens_namesake;
@@ -51,6 +52,7 @@ fn main() -> Fallible<()> {
         "holders_share_call_keys" => finish(virtual_time()?, holders_share_call_keys::run()),
         "old_ticket_opens_namesake" => finish(virtual_time()?, old_ticket_opens_namesake::run()),
         "late_free" => late_free::run(),
+        "move_waits_for_put_off_hand_off" => finish(virtual_time()?, move_waits_for_put_off_hand_off::run()),
         "listener_in_a_registry_goes_deaf" => {
             finish(virtual_time()?, listener_in_a_registry_goes_deaf::run())
         }
