@@ -73,6 +73,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Taking over after a kill, without mistaking a firewall](takeover-after-a-kill.md)
 - [What a kill and a restart cost under load](failure-at-a-peak.md)
 - [What a hand-back costs at a peak](hand-back-at-a-peak.md)
+- [A cheaper return](a-cheaper-return.md)
 - [Spare keepers](spare-keepers.md)
 - [Taking the journal back from fjall](ledger-journal.md), which revises [The ledger's store](ledger-store.md)
 - [A window of writes](ledger-window.md)

@@ -24,4 +24,6 @@ The reports keep only a few, so that nobody is wrongly refused is not shown.
 **Since then** its causes have been traced: [fixed windows](../three-limits-at-a-peak.md), [no bound on a backlog](../credit-for-each-link.md), [locks](../link-owners.md), and [more workers than cores](../stride.md). [A hot object and a heavy link](../hot-objects.md) had [eight more](../backlogs-that-keep-themselves-up.md).
 One short run of seed 7106 with no fault has had no error.
 
+A dead node's return [has been made cheaper](../a-cheaper-return.md).
+
 **It is open.** Its expected failure is `grano-known-issues/scripts/rush_hour_collapses.py`. It needs the whole machine, so CI does not run it.
