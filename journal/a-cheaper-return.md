@@ -38,6 +38,26 @@ They were timed in groups, so most have no gain of their own to show.
 
 **Costs.** A keeper takes about 4 s to remove 12,500 guests, where it took 2. Until then, a reference to one that is behind no ticket refuses sends and has not broken. For 10 s after it begins to serve over 128 tenants, a node has at most 128 opens under way for each other ledger that has keepers.
 
+## Beside 0.6.0
+
+b49e504c and a0e566dc, which has this release's other changes too, took turns on an idle machine of 32 cores. Each cell has seeds 72211, 72212 and 72213. No run had a violation or a broken bystander reference.
+
+| | b49e504c | a0e566dc |
+|---|---|---|
+| `many-tenants`, 45 s: bystander errors | 0; 0; 0 | 0; 0; 0 |
+| The worst second's p99, ms | 197; 418; 274 | 92; 78; 92 |
+| Most standstill in a second, ms | 235; 316; 202 | 97; 117; 133 |
+| The longest standstill, ms | 50; 37; 21 | 12; 13; 16 |
+| The home serves at, s | 15.6; 18.4; 21.7 | 15.9; 15.9; 17.1 |
+| Victims recover after, s | 14; 15; 18 | 14; 14; 16 |
+| Arrivals with nothing to pick, %. **All are invalid.** | 1.3; 1.2; 1.2 | 1.6; 1.3; 1.7 |
+| Cores | 6.2; 6.3; 6.3 | 6.4; 6.6; 6.9 |
+| `no-udp`: bystander errors | 636,127; 435,416; 499,578, all invalid | 0; 0; 0, all valid |
+| The worst second's p99, ms | 16,777; 15,204; 17,039 | 31; 38; 32 |
+| Cores | 12.6; 12.4; 12.2 | 12.8; 12.8; 12.2 |
+
+So bystanders gained, and victims hardly did. Counted from the home's return they take 10 to 11 s, where they took 8 to 10, and more arrivals are skipped. The pacing may be why. `no-udp` has no fault, and owes nothing to this entry.
+
 ## Wrong guesses
 
 - **The wave of opens was taken for the main cost.** In `bad-minute` on 24 cores the workers went from 14.1 to 16.3 cores at the restart, and the profile was flat. The keeper's part went from 1.2 to 2.2, as it served two nodes' objects and the refills of a million references. That is load, and no pacing removes it.
@@ -49,6 +69,6 @@ They were timed in groups, so most have no gain of their own to show.
 
 - **Victims cannot be done with a return in 5 s.** The dead link's fence ends about 11 s after the kill, a lost recipient then takes up to 4 s, and the cut breaks every reference that does not follow. The report's `recovered_s` is the first of five good seconds in a row. Since the wait for recipients refuses nobody, those may now come *before* the hand-back: one run said 5.0 s, and its victims failed again 6 s later. Read the success of each second instead.
 - **`many-tenants` is not valid at 45 s either.** A perfect runtime would skip 0.42 to 0.48% of the arrivals, and 0.5% is allowed. By the same sum, each second that the restarted tenants wait for their first desk adds about 0.55%. So their 87,500 opens would have to take a tenth of a second.
-- **Some steps still grow with the leaving tenants** while they hold every worker: the listing as a drain begins and as it shuts, and in each poll of a hold the count of methods and saves. The longest was 57 ms with 12,500, before the last change.
+- **Some steps still grow with the leaving tenants** while they hold every worker: the listing as a drain begins and as it shuts, and in each poll of a hold the count of methods and saves. The longest took 16 ms with 12,500.
 - **A term scans each tenant's records about ten times** as it begins, which was 4.4 core-seconds for 12,500. It holds no worker.
 - **A hand-back still waits for the forwards that a takeover holds,** which is 18.4 s in the audit.
