@@ -18,6 +18,14 @@ impl Gate {
         gate.told().map_or(gate.lasting_tag(), |told| told.grant)
     }
 
+    /// Whether that grant is in a ledger, so that it may have another gate later.
+    pub(crate) fn is_lasting(self: &Arc<Self>) -> bool {
+        let gate = self.original();
+        let has_voucher =
+            || gate.held.as_ref().and_then(|it| it.voucher.get()).is_some_and(|it| !it.is_empty());
+        self.grant() != 0 && (gate.spec.tenure.is_some() || has_voucher())
+    }
+
     /// Its shares, and its own grant if that is for first contact.
     pub(super) fn grants(&self) -> impl Iterator<Item = u128> {
         self.shares().iter().copied().chain(Some(self.lasting_tag()).filter(|&tag| tag != 0))

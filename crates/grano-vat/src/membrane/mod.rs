@@ -4,6 +4,7 @@ pub(crate) mod borrow;
 pub(crate) mod crossing;
 pub(crate) mod exit;
 pub(crate) mod guard;
+pub(crate) mod history;
 pub(crate) mod inherit;
 mod narrow;
 pub(crate) mod offer;

@@ -37,6 +37,8 @@ pub(crate) struct Record {
     pub gates: Gates,
     pub past: Past,
     pub place: Place,
+    /// It has been saved, with its account in place of each login and its original in place of each stand-in.
+    was_saved: bool,
     /// Present if another node caused it.
     pub charge: Option<grano_proto::Charge>,
 }
@@ -74,6 +76,10 @@ impl Object {
 }
 
 impl Past {
+    pub(super) fn record(&self) -> Option<&Record> {
+        if let Past::Recorded(record) = self { Some(record) } else { None }
+    }
+
     #[inline]
     pub fn hash(&self) -> u64 {
         match self {
@@ -89,6 +95,7 @@ impl PartialEq for Record {
         self.hash == other.hash
             && self.gates == other.gates
             && self.place == other.place
+            && self.was_saved == other.was_saved
             && self.past == other.past
     }
 }
@@ -96,11 +103,19 @@ impl PartialEq for Record {
 /// Making records. Each method is for a local object, before it gains the gates.
 impl Cap {
     pub(crate) fn record(&self, place: Place, tab: Option<&Tab>) -> Past {
+        Past::Recorded(Arc::new(self.new_record(place, tab)))
+    }
+
+    pub(super) fn record_as_saved(&self, place: Place) -> Past {
+        Past::Recorded(Arc::new(Record { was_saved: true, ..self.new_record(place, None) }))
+    }
+
+    fn new_record(&self, place: Place, tab: Option<&Tab>) -> Record {
         let (gates, past) = (self.gates().clone(), self.past().clone());
         let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((&gates, past.hash(), &place));
         let noted = if let Place::Elsewhere { note, .. } = &place { note.extra_bytes() } else { 0 };
         let charge = tab.map(|tab| tab.charge(size_of::<Record>() + 2 * size_of::<usize>() + noted));
-        Past::Recorded(Arc::new(Record { hash, gates, past, place, charge }))
+        Record { hash, gates, past, place, was_saved: false, charge }
     }
 
     pub(crate) fn as_let_out(&self, membrane: &Membrane, guard: &Gates) -> Past {
@@ -152,6 +167,24 @@ fn name_of(gate: &Arc<Gate>) -> Option<GateName> {
     gate.name.get().map(|named| named.0)
 }
 
+/// What a seal says of a gate: its grant and whether it is a stand-in, or else its name. A note may be saved, and only the
+/// first is the same whenever that grant is in use.
+type Sealed = (u128, bool, Option<GateName>);
+
+/// For borrowing, which may go by another node's word, and by any login of an account.
+fn sealed_loosely(gate: &Arc<Gate>) -> Option<Sealed> {
+    let is_stand_in = gate.is_stand_in() || gate.held_as().is_some_and(|it| it.id.is_stand_in());
+    Some(if gate.is_lasting() { (gate.grant(), is_stand_in, None) } else { (0, false, Some(name_of(gate)?)) })
+}
+
+/// For restoring. A gate that has neither has let nothing out, and so matches no note.
+fn sealed_exactly(gate: &Arc<Gate>) -> Sealed {
+    match gate.spec().tag {
+        tag @ 1.. if gate.is_lasting() => (tag, false, None),
+        _ => (0, false, name_of(gate)),
+    }
+}
+
 /// In a note's guard, this stands for the role that its hints name. Only the note's own writer reads it.
 const ROLE: GateName = GateName { maker: PublicKey([0; 32]), id: GateId(0) };
 
@@ -187,9 +220,11 @@ pub(crate) enum Comeback {
 }
 
 impl Membrane {
-    /// `None` if no object of another node has gone out through it.
-    fn seal(&self, object: Identity, note: &Note) -> Option<[u8; 16]> {
-        let mut names = nameable(&self.gates).map(name_of).collect::<Option<Vec<_>>>()?;
+    /// `None` if no object of another node can have gone out through it.
+    pub(super) fn seal(&self, object: Identity, note: &Note) -> Option<[u8; 16]> {
+        let mut names = nameable(&self.gates).map(sealed_loosely).collect::<Option<Vec<_>>>()?;
+        let mut exact = Vec::from_iter(nameable(&self.gates).map(sealed_exactly));
+        exact.sort_unstable();
         // What has only limits from this membrane outlasts a restart here, so it must still be known after one.
         let expiry = self.gates.lasting_expiry(&self.peer.vat).map(|it| (it.date, it.id));
         let mut roles = Vec::from_iter(self.gates.roles());
@@ -198,8 +233,11 @@ impl Membrane {
         let mut hasher = blake3::Hasher::new_keyed(&self.peer.derive_secret("grano/4/note"));
         let (mut seal, by) = ([0; 16], self.object.filter(|_| Rule::RestoreToGiverOnly.holds()));
         let (of_membrane, of_all) = seal.split_at_mut(MEMBRANE_SEAL);
-        hasher.update(&encode(&(names, roles, expiry, object))).finalize_xof().fill(of_membrane);
-        hasher.update(&encode(&(by, &note.guard, &note.inherited))).finalize_xof().fill(of_all);
+        hasher.update(&encode(&(names, roles, expiry))).finalize_xof().fill(of_membrane);
+        hasher
+            .update(&encode(&(exact, object, by, &note.guard, &note.inherited)))
+            .finalize_xof()
+            .fill(of_all);
         Some(seal)
     }
 
@@ -228,6 +266,14 @@ impl Membrane {
     /// The seal that a note would have if this membrane's object had written it, if the note is this membrane's.
     fn own_seal(&self, object: Identity, note: &Note) -> Option<[u8; 16]> {
         self.seal(object, note).filter(|seal| seal[..MEMBRANE_SEAL] == note.seal[..MEMBRANE_SEAL])
+    }
+
+    /// Whether its very object has written that note. `None` unless the note is this membrane's.
+    fn has_written(&self, object: Identity, note: &Note) -> Option<bool> {
+        let seal = self.own_seal(object, note)?;
+        let former = self.formerly.and_then(|id| self.clone().at(Some(id)).own_seal(object, note));
+        let is_noted = |seal| u128::from_le_bytes(seal) == u128::from_le_bytes(note.seal);
+        Some(self.may_restore() && (is_noted(seal) || former.is_some_and(is_noted)))
     }
 
     /// `import` as its note says that it was, and its guard then. This node may have stopped holding those gates.
@@ -279,6 +325,30 @@ impl Membrane {
         self.may_restore() && (is_it || !Rule::RestoreToGiverOnly.holds())
     }
 
+    /// For a local reference whose last crossing is `record`: its guard then, if this very object handed it out.
+    /// The outer `None` is for one that did not go out through this membrane.
+    fn guard_at_giver(&self, cap: &Cap, record: &Record) -> Option<Option<Gates>> {
+        match &record.place {
+            Place::Here { peer, by, through, guard } if *peer == self.peer.key => {
+                let accounts = || self.gates.part(self.gates.iter().filter(|it| it.account().is_none()));
+                if through.is_same_set(&self.gates) || record.was_saved && through.is_same_set(&accounts()) {
+                    return Some(self.is_giver(*by).then(|| guard.clone()));
+                }
+                let shares = record.was_saved.then(|| through.shares())?;
+                (!shares.is_empty() && shares == self.gates.shares()).then_some(None)
+            }
+            // This peer and the object's have come together since.
+            Place::Elsewhere { giver, note } if giver.peer == self.peer.key => {
+                let note = note.note();
+                Some(
+                    (self.has_written(cap.identity()?, &note)? && note.gate_bytes() == 0)
+                        .then(Gates::default),
+                )
+            }
+            _ => None,
+        }
+    }
+
     /// `None` unless this peer let `cap`, which has no guard, out through this membrane.
     pub fn comeback(&self, cap: &Cap) -> Option<Comeback> {
         // All who have a role share its gate, so roles alone are no share that anything could come back through.
@@ -287,15 +357,10 @@ impl Membrane {
         }
         let was = match &cap.0 {
             Kind::Gated(gated) => match &gated.past {
-                Past::Recorded(record)
-                    if let Place::Here { peer, by, through, guard } = &record.place
-                        && *peer == self.peer.key
-                        && through.is_same_set(&self.gates) =>
-                {
+                Past::Recorded(record) => {
                     let was = || Cap::behind(&gated.object, record.past.clone(), record.gates.clone());
-                    self.is_giver(*by).then(|| (was(), guard.clone()))
+                    self.guard_at_giver(cap, record)?.map(|guard| (was(), guard))
                 }
-                Past::Recorded(_) => return None,
                 _ if !self.hosts(cap) || !gated.gates.membranes().is_same_set(&self.gates) => return None,
                 Past::Bare(by) if self.is_giver(Some(*by)) => {
                     Some((Cap(Kind::Object(gated.object.clone())), Gates::default()))
@@ -306,16 +371,11 @@ impl Membrane {
             Kind::Remote(remote) => {
                 // Most membranes let nothing of another node's out, and those take no lock here.
                 let newest = self.gates.iter().next()?;
-                if newest.limit().is_none() {
+                if newest.limit().is_none() && newest.account().is_none() {
                     name_of(newest)?;
                 }
                 let note = &remote.session.vat.lock().note_of(remote.import())?;
-                let seal = self.own_seal(cap.identity()?, note)?;
-                let former =
-                    self.formerly.and_then(|id| self.clone().at(Some(id)).own_seal(cap.identity()?, note));
-                let is_noted = |seal| u128::from_le_bytes(seal) == u128::from_le_bytes(note.seal);
-                let is_giver = self.may_restore() && (is_noted(seal) || former.is_some_and(is_noted));
-                is_giver.then(|| {
+                self.has_written(cap.identity()?, note)?.then(|| {
                     self.as_noted(cap, remote, note)
                         .unwrap_or_else(|why| (Cap::broken(why), Gates::default()))
                 })

@@ -1,5 +1,6 @@
 //! Whose an access is, and that it stays the same by every route, on a paused clock.
 
+mod bookmarks;
 mod claimed_keys;
 mod impostors;
 mod listeners;

@@ -95,7 +95,8 @@ impl Tenant {
             return Err(Error::refused(CLOSED));
         }
         let gates = self.gates_as_saved(term, &record.access(key.host)).await?;
-        self.object_of(term, &record).await?.through_all(&gates)
+        let outings = self.outings_as_saved(term, &record.outings).await?;
+        self.object_of(term, &record).await?.with_outings(&gates, outings)
     }
 
     /// Forgets a hidden grant, if it is there. The result is only for the search that found this host.
@@ -156,6 +157,7 @@ async fn offer(tenant: Arc<Tenant>, mut call: Payload) -> Result<Payload> {
     let record = GrantRecord {
         root: Some(place.root),
         hidden: Some(Hidden { through: access.through, holder }),
+        outings: tenant.save_outings(&term, &live),
         ..GrantRecord::new(proof, object, term.stamp(), tenant.key, access)
     };
     record.put(tenant.grant_key(id), &mut batch);

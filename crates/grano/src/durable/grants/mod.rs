@@ -19,6 +19,7 @@ mod logins;
 mod mint;
 mod offshoots;
 mod open;
+mod outings;
 mod parents;
 mod path;
 mod quota;

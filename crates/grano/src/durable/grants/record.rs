@@ -7,6 +7,7 @@ use grano_vat::{Gate, PublicKey, Role};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::durable::grants::bars::Bar;
+use crate::durable::grants::outings::SavedOuting;
 use crate::durable::grants::{Parents, RemoteParent, Root, SavedAccess, SavedLimits};
 use crate::durable::records::{self, ObjectName, Space};
 use crate::durable::recovery::closings::Stamp;
@@ -90,6 +91,9 @@ pub(in crate::durable) struct GrantRecord {
     /// See [`SavedAccess::route`].
     #[serde(deserialize_with = "absent_in_old_records")]
     pub route: u64,
+    /// The past of the reference that a hidden one stands for.
+    #[serde(deserialize_with = "absent_in_old_records")]
+    pub outings: Vec<SavedOuting>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -139,6 +143,7 @@ impl GrantRecord {
             expiry_id: expiry,
             bars: Vec::new(),
             route,
+            outings: Vec::new(),
         }
     }
 

@@ -138,8 +138,10 @@ mod tests {
         let hidden = Some(super::super::record::Hidden { through: whole.through, holder: String::new() });
         let (object, stamp) = (ObjectName::new("Page", "plan")?, from_bytes(&[0])?);
         let record = GrantRecord { hidden, ..GrantRecord::new([0; 16], object, stamp, HOST, whole.clone()) };
-        let (bytes, added) =
-            (to_bytes(&record), to_bytes(&(&record.claimed, record.expiry_id, &record.bars, record.route)));
+        let (bytes, added) = (
+            to_bytes(&record),
+            to_bytes(&(&record.claimed, record.expiry_id, &record.bars, record.route, &record.outings)),
+        );
         assert!(from_bytes::<GrantRecord>(&bytes)?.access(HOST) == whole);
         assert!(from_bytes::<GrantRecord>(&bytes[..bytes.len() - added.len()])?.access(HOST) == old);
         Ok(())
