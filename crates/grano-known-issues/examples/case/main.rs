@@ -25,7 +25,6 @@ mod cases {
     pub mod one_way_call_back_waits;
     pub mod open_tickets_fill_budget;
     pub mod outages_break_quiet_link;
-    pub mod own_nodes_giver_is_overtaken;
     pub mod refused_forward_holds_others;
     pub mod share_does_not_follow;
     pub mod slow_path_backlog;
@@ -61,7 +60,6 @@ fn main() -> Fallible<()> {
             finish(real_time()?, old_restore_revives_saved_reference::run())
         }
         "one_way_call_back_waits" => finish(virtual_time()?, one_way_call_back_waits::run()),
-        "own_nodes_giver_is_overtaken" => finish(virtual_time()?, own_nodes_giver_is_overtaken::run()),
         "open_tickets_fill_budget" => finish(virtual_time()?, open_tickets_fill_budget::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),

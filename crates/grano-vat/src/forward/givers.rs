@@ -1,21 +1,23 @@
-//! Whoever is handed a facet by a holder on another node forwards nothing until that giver's earlier forwards have started.
+//! Whoever is handed a facet forwards nothing until that giver's earlier forwards have started.
 //!
 //! The mailbox keeps his messages behind hers at the facet, but hers may then wait at a target that his do not go to.
 
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 
-use grano_proto::SessionId;
+use grano_proto::Hand;
 use grano_wire::ObjectId;
 use parking_lot::Mutex;
 
 use super::trail::{Proof, RouteKey, Trail, Trails};
 use crate::call::Upstream;
 use crate::cap::Cap;
+use crate::cap::object::FACET;
 use crate::mailbox::Sender;
+use crate::peer::Peer;
 
 /// A facet's hand-offs are looked through once it has this many, and again each time that they have doubled.
 const FEW: usize = 64;
@@ -61,9 +63,13 @@ impl Facets {
 }
 
 impl Trails {
-    fn forwarded_by(&self, giver: SessionId) -> Vec<(Weak<Trail>, u64)> {
+    fn forwarded_by(&self, giver: Sender) -> Vec<(Weak<Trail>, u64)> {
+        // Each method that returns the facet is such a giver, and seldom has any.
+        if matches!(giver, Sender::Local(_)) && self.locals.load(SeqCst) == 0 {
+            return Vec::new();
+        }
         let all = Vec::from_iter(self.all.lock().values().filter_map(Weak::upgrade));
-        let is_hers = |it: &&Arc<Trail>| matches!(&it.came_by, Some(Upstream::Remote(by)) if by.id == giver);
+        let is_hers = |it: &&Arc<Trail>| it.sender() == Some(giver);
         let hers =
             all.iter().filter(is_hers).map(|it| (Arc::downgrade(it), it.state.lock().counted)).collect();
         // The caller may hold a link.
@@ -72,22 +78,25 @@ impl Trails {
     }
 
     /// The facet passes from one hand to the next. Unless `is_idle`, [`Self::note_queue`] follows.
-    pub fn note_gift(&self, [giver, recipient]: [Sender; 2], is_idle: bool) {
+    pub fn note_hands(&self, hands: [Hand; 2], is_idle: bool) {
+        let sender = |hand| if let Hand::Peer(peer) = hand { Sender::Local(Some(peer)) } else { hand.into() };
+        self.note_gift(hands.map(sender), is_idle);
+    }
+
+    fn note_gift(&self, [giver, recipient]: [Sender; 2], is_idle: bool) {
         let mut gifts = self.gifts.lock();
-        let inherited = Vec::from_iter(gifts.of(giver).map(|(it, earlier)| (it, earlier.clone())));
-        let own = match giver {
-            Sender::Remote(session) if is_idle => Some(Earlier::Forwarded(self.forwarded_by(session))),
-            Sender::Remote(_) => Some(Earlier::Queued(u64::MAX)),
-            _ => None,
-        };
-        for (giver, earlier) in inherited.into_iter().chain(own.map(|it| (giver, it))) {
+        let inherited = as_recipient(giver).flat_map(|it| gifts.of(it));
+        let inherited = Vec::from_iter(inherited.map(|(it, earlier)| (it, earlier.clone())));
+        let own =
+            if is_idle { Earlier::Forwarded(self.forwarded_by(giver)) } else { Earlier::Queued(u64::MAX) };
+        for (giver, earlier) in inherited.into_iter().chain([(giver, own)]) {
             if giver != recipient && earlier.may_wait() {
                 gifts.add((recipient, giver), earlier);
             }
         }
         let settle = |&(_, giver): &(Sender, Sender), earlier: &mut Earlier| {
-            if let (Earlier::Queued(_), Sender::Remote(session), true) = (&*earlier, giver, is_idle) {
-                *earlier = Earlier::Forwarded(self.forwarded_by(session));
+            if is_idle && matches!(earlier, Earlier::Queued(_)) {
+                *earlier = Earlier::Forwarded(self.forwarded_by(giver));
             }
         };
         gifts.rows.range_mut(of(recipient)).for_each(|(key, earlier)| settle(key, earlier));
@@ -108,17 +117,41 @@ impl Trails {
             }
         }
     }
+}
 
-    /// What a forward must follow, whose message was queued as number `posted`.
-    pub(super) fn ahead_of(&self, sender: Sender, posted: u64) -> Givers {
-        let (mut gifts, mut ahead) = (self.gifts.lock(), Vec::new());
-        let is_over = |&(_, giver): &(Sender, Sender), earlier: &mut Earlier| {
-            let (forwarded, is_whole) = match (&*earlier, giver) {
-                (Earlier::Forwarded(forwarded), _) => (forwarded.clone(), false),
-                (&Earlier::Queued(last), Sender::Remote(session)) => {
-                    (self.forwarded_by(session), posted > last)
-                }
-                (Earlier::Queued(_), _) => (Vec::new(), true),
+impl Cap {
+    /// This local object is being passed to a peer of its node.
+    #[inline]
+    pub(crate) fn note_facet_passed(&self, recipient: &Peer) {
+        let Some((object, host)) = self.hosted().filter(|(object, _)| object.has(FACET)) else { return };
+        let hands = [self.holder().unwrap_or(host).id, recipient.id].map(|it| Sender::Local(Some(it)));
+        let Some(trails) = host.vat.common.facets.get(object.id()).filter(|_| hands[0] != hands[1]) else {
+            return;
+        };
+        let mut state = host.vat.lock_at(object.id());
+        state.host.open_mail();
+        trails.note_gift(hands, host.vat.common.claims.holder(object.id()).is_none());
+        trails.note_queue(hands[1], state.host.posted);
+    }
+}
+
+impl Trail {
+    /// Whose messages it has, as a giver.
+    fn sender(&self) -> Option<Sender> {
+        match &self.came_by {
+            Some(Upstream::Remote(session)) => Some(Sender::Remote(session.id)),
+            _ => self.local.map(|peer| Sender::Local(Some(peer))),
+        }
+    }
+
+    /// What its next forward must follow, whose message was queued in `lane` as number `posted`.
+    pub(super) fn givers(&self, lane: Sender, posted: u64) -> Givers {
+        let (trails, sender) = (&self.trails, self.local.map_or(lane, |peer| Sender::Local(Some(peer))));
+        let (mut gifts, mut ahead) = (trails.gifts.lock(), Vec::new());
+        let mut is_over = |&(_, giver): &(Sender, Sender), earlier: &mut Earlier| {
+            let (forwarded, is_whole) = match &*earlier {
+                Earlier::Forwarded(forwarded) => (forwarded.clone(), false),
+                &Earlier::Queued(last) => (trails.forwarded_by(giver), posted > last),
             };
             ahead.extend(forwarded.iter().cloned());
             if is_whole {
@@ -126,9 +159,14 @@ impl Trails {
             }
             !earlier.may_wait()
         };
-        gifts.rows.extract_if(of(sender), is_over).for_each(drop);
+        as_recipient(sender).for_each(|it| gifts.rows.extract_if(of(it), &mut is_over).for_each(drop));
         Givers(ahead)
     }
+}
+
+/// What comes from another node is noted for all of this one's peers.
+fn as_recipient(sender: Sender) -> impl Iterator<Item = Sender> {
+    [sender].into_iter().chain(matches!(sender, Sender::Local(_)).then_some(Sender::Here))
 }
 
 fn of(recipient: Sender) -> std::ops::RangeInclusive<(Sender, Sender)> {

@@ -49,7 +49,7 @@ impl From<Hand> for Sender {
     fn from(hand: Hand) -> Sender {
         match hand {
             Hand::Session(session) => Sender::Remote(session),
-            Hand::ThisNode | Hand::Argument => Sender::Here,
+            Hand::ThisNode | Hand::Argument | Hand::Peer(_) => Sender::Here,
         }
     }
 }

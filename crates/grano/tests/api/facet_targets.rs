@@ -59,6 +59,8 @@ struct Stage {
     nodes: Vec<Node>,
     lines: Pad,
     alice: Peer,
+    /// The facet's peer, and its own reference.
+    host: (Peer, Ref<Router>),
     first: Ref<Pad>,
     router: Ref<Router>,
 }
@@ -72,9 +74,9 @@ async fn stage(placing: [usize; 3]) -> Result<Stage> {
         (placing.map(|it| nodes[it].transient_peer()), nodes[3].transient_peer());
     let pads = [one.host(lines.clone()), other.host(lines.clone())];
     let router = Router(vec![give(&one, &pads[0], &carol).await?, give(&other, &pads[1], &carol).await?]);
-    let (router, first) =
-        (give(&carol, &carol.host(router), &alice).await?, give(&one, &pads[0], &alice).await?);
-    Ok(Stage { _network: network, nodes, lines, alice, first, router })
+    let own = carol.host(router);
+    let (router, first) = (give(&carol, &own, &alice).await?, give(&one, &pads[0], &alice).await?);
+    Ok(Stage { _network: network, nodes, lines, alice, host: (carol, own), first, router })
 }
 
 #[tokio::test(start_paused = true)]
@@ -107,6 +109,39 @@ async fn no_recipient_of_a_facet_overtakes_his_giver_at_another_target() -> Resu
             }
             holders.last().unwrap().1.write(1usize, 2u32).await?;
             assert_eq!(*it.lines.0.lock(), [1, 2], "{placing:?} {hands:?} {pause:?}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_one_on_the_facets_own_node_whose_other_neighbours_do_not_wait() -> Result<()> {
+    let hands = [&[4][..], &[0], &[0, 0], &[4, 1], &[0, 4], &[4, 0]];
+    for (placing, hands) in PLACINGS.into_iter().flat_map(|it| hands.map(|hands| (it, hands))) {
+        for (pause, is_host) in [Duration::ZERO, SECOND].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let it = stage(placing).await?;
+            let (host, own) = &it.host;
+            let neighbour = async || {
+                let peer = it.nodes[0].transient_peer();
+                give(host, own, &peer).await.map(|router| (peer, router))
+            };
+            let (mut holder, bystander) =
+                (if is_host { it.host.clone() } else { neighbour().await? }, neighbour().await?);
+            let _busy = it.first.stay_busy();
+            sleep(SECOND).await;
+            holder.1.oneway().write(0usize, 1u32)?;
+            sleep(pause).await;
+            if !pause.is_zero() {
+                give(&bystander.0, &bystander.1, &it.alice).await?.write(1usize, 0u32).await?;
+                assert_eq!(it.lines.0.lock().drain(..).as_slice(), [0], "{placing:?} {is_host}");
+            }
+            for &node in hands {
+                let recipient = it.nodes[node].transient_peer();
+                holder = (recipient.clone(), give(&holder.0, &holder.1, &recipient).await?);
+            }
+            holder.1.write(1usize, 2u32).await?;
+            assert_eq!(*it.lines.0.lock(), [1, 2], "{placing:?} {hands:?} {pause:?} {is_host}");
         }
     }
     Ok(())
