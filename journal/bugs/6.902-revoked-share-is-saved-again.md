@@ -19,3 +19,14 @@ A bar reaches whatever has a grant of the revoking tenant, or is hosted by it. I
 **Test.** `once_his_share_is_revoked_he_can_save_nothing_through_her_login` and `a_stranger_who_claims_her_login_cannot_bar_it`, in `access/listings.rs`.
 
 **Cost.** After such a revocation Alice must log in again before anybody can save what she hands over. A save through a login asks each parent's tenant once more.
+
+## The wider folder
+
+To stop that save, the folder's tenant or the login's must hear of a revocation at the page's. Each way gives the page's host a say over them:
+
+| Try | What it breaks |
+|---|---|
+| The page's tenant sends its bar to the tenants of the share's parents | A revocation fails or leaks while one of them is away. And any host whose page Alice has opened can then stop every save through her login, again after each new one. |
+| Saving the page leaves a note with the folder's tenant, and each later save of the folder asks the page's | A host that falls silent stops those saves too, with no revocation at all. |
+
+Neither would keep Bob from the page. He was handed the folder, and could have saved that first. What ends his live reference is the end of her login, and after that her list of shares is complete. So it is left, with `wider_folder_is_saved.rs` as its expected failure.

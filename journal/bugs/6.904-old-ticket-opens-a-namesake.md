@@ -13,3 +13,8 @@ The program must still say so. The node sees only a key and a function, and they
 **Test.** `once_a_restored_object_is_deleted_nothing_of_its_leads_to_the_next_of_its_key`, in `access/namesakes.rs`.
 
 **Cost.** None.
+
+## Why the rest cannot be fixed
+
+In one history the program changes every field of a row, and in another it deletes the row and gives its key to a new one with those fields. The node makes the same calls in both, and gets the same answers. The ticket must open in the first and not in the second.
+A restore function that also returned the row's own lasting id would tell them apart, but a program that has such an id can use it as the key.

@@ -13,3 +13,13 @@
 **Cost.** A sound call behind a target that is busy for longer is refused too. A first limit of 20 s failed the test in which a target is busy for 100 s, so the deadlock now lasts two minutes before its error.
 
 **Left.** A call that a one-way message's method makes cannot be refused without a break, and still waits. So does a flush, as it would on the busy object itself.
+
+Three ways to end that were weighed, and each is worse than the wait:
+
+| Try | What it breaks |
+|---|---|
+| Fail that call after two minutes, as the facet's own method might | The method was passing a one-way message on, and nobody hears of its error. A target that is only slow would lose it in silence. |
+| Refuse it, and break the session | The same loss, and every other reference of that session with it. |
+| Follow the ring with a probe | In the expected failure the pad waits for a call that waits for the author's `&mut self`. Nothing says that this method awaits her later call, rather than a timer. |
+
+The program asks for her second message to start before her first, and waits for ever with a plain object too.

@@ -30,6 +30,7 @@ mod cases {
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod stuck_send_keeps_ledger_away;
+    pub mod wider_folder_is_saved;
 }
 
 use cases::*;
@@ -66,6 +67,7 @@ fn main() -> Fallible<()> {
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "stuck_send_keeps_ledger_away" => finish(virtual_time()?, stuck_send_keeps_ledger_away::run()),
+        "wider_folder_is_saved" => finish(virtual_time()?, wider_folder_is_saved::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }
