@@ -14,4 +14,4 @@ The runtime can still refuse a `send`, as past 100,000 alarms or in a race with 
 
 **Cost.** Ten bytes in each alarm. An alarm that a post sets outlasts the guest who prompted that post, which was [3.950](3.950-deputys-alarm-outlasts-revocation.md).
 
-**Still open for bots and listeners.** At first their calls could set alarms too. Those outlasted the share that they were serving, which a model reviewing the change judged worse than a loud refusal, so that half was undone. They can ask `user()`. A fix needs their gates to travel with the call, as claimed ones.
+**Bots and listeners.** At first their calls could set alarms too. Those outlasted the share that they were serving, which a model reviewing the change judged worse than a loud refusal, so that half was undone. They can ask `user()`. [6.903](6.903-fallback-has-no-limits.md) has the rest.

@@ -1,11 +1,11 @@
 //! An outgoing message's options, in two words.
 
-use grano_wire::{Behalf, CallOptions, Deadline, GuardId, TraceContext};
+use grano_wire::{Behalf, CallOptions, Deadline, ForShare, GuardId, TraceContext};
 
 /// [`CallOptions`], with the large ones out of line. Few messages have any, and every message is moved several times.
 #[derive(Clone, Default)]
 pub struct Options {
-    pub is_for_share: bool,
+    pub share: ForShare,
     /// The endpoint fills this in, unless it names a party.
     pub behalf: Behalf,
     rare: Option<Box<Rare>>,
@@ -20,21 +20,21 @@ struct Rare {
 
 impl Options {
     #[inline(always)]
-    pub fn plain(is_for_share: bool) -> Options {
-        Options { is_for_share, ..Options::default() }
+    pub fn plain(share: ForShare) -> Options {
+        Options { share, ..Options::default() }
     }
 
     #[inline(always)]
     pub fn in_full(&self) -> CallOptions {
         let Rare { deadline, trace, guard } = self.rare.as_deref().copied().unwrap_or_default();
-        CallOptions { deadline, trace, is_for_share: self.is_for_share, behalf: self.behalf, guard }
+        CallOptions { deadline, trace, share: self.share, behalf: self.behalf, guard }
     }
 }
 
 impl From<CallOptions> for Options {
     #[inline]
-    fn from(CallOptions { deadline, trace, is_for_share, behalf, guard }: CallOptions) -> Options {
+    fn from(CallOptions { deadline, trace, share, behalf, guard }: CallOptions) -> Options {
         let rare = Some(Rare { deadline, trace, guard }).filter(|rare| *rare != Rare::default());
-        Options { is_for_share, behalf, rare: rare.map(Box::new) }
+        Options { share, behalf, rare: rare.map(Box::new) }
     }
 }

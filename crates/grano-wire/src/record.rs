@@ -9,8 +9,8 @@ use crate::batch::{Acknowledgement, Batch, Packet};
 use crate::certificate::{Certificate, Redemption};
 use crate::codec::{Bytes, Malformed, UNREADABLE, put};
 use crate::frame::{
-    After, Asked, Barrier, Behalf, Body, CallOptions, Content, Deadline, Descriptor, ExportId, Frame,
-    GuardId, ObjectId, Pair, Shutting, Target, TraceContext,
+    After, Asked, Barrier, Behalf, Body, CallOptions, Content, Deadline, Descriptor, ExportId, ForShare,
+    Frame, GuardId, ObjectId, Pair, Shutting, Target, TraceContext,
 };
 use crate::gate::{Crossing, Marks, Note};
 use crate::keys::{Beacon, PublicKey};
@@ -203,6 +203,7 @@ records! { it, out, input;
     [u8; 4]: out.extend_from_slice(it), take_array(input);
     Beacon: out.extend_from_slice(&it.0), take_array(input).map(Beacon);
     Time: it.0.write(out), u64::take(input).map(Time);
+    ForShare: it.0.write(out), u64::take(input).map(ForShare);
     GuardId: it.0.write(out), u64::take(input).map(GuardId);
     ExportId: it.0.write(out), u64::take(input).map(ExportId);
     ObjectId: out.extend_from_slice(&it.0.to_le_bytes()), take_array(input).map(u64::from_le_bytes).map(ObjectId);
@@ -233,14 +234,11 @@ impl<'a> Record<'a> for CallOptions {
     #[inline(always)]
     fn write(&self, out: &mut Pen<'_>) {
         #[inline(never)]
-        fn put_each(
-            CallOptions { deadline, trace, is_for_share, behalf, guard }: &CallOptions,
-            out: &mut Vec<u8>,
-        ) {
+        fn put_each(CallOptions { deadline, trace, share, behalf, guard }: &CallOptions, out: &mut Vec<u8>) {
             Pen::append(out, |out| {
                 deadline.write(out);
                 trace.write(out);
-                is_for_share.write(out);
+                share.write(out);
                 behalf.write(out);
                 guard.write(out);
             });
@@ -256,7 +254,7 @@ impl<'a> Record<'a> for CallOptions {
             let options = CallOptions {
                 deadline: Record::take(rest)?,
                 trace: Record::take(rest)?,
-                is_for_share: Record::take(rest)?,
+                share: Record::take(rest)?,
                 behalf: Record::take(rest)?,
                 guard: Record::take(rest)?,
             };
@@ -388,7 +386,7 @@ mod tests {
                 deadline: Some(Deadline { at: Time(number), is_on_hosts_clock: true, is_binding: false }),
                 behalf: if number > 0 { Behalf::Party(7.into()) } else { Behalf::Own },
                 trace: trace.filter(|_| number > 0),
-                is_for_share: number > 0,
+                share: ForShare(number),
                 guard: (number > 0).then_some(GuardId(number)),
             };
             assert_same!(Frame: Frame::Call { session: SESSION, number, after, target, asked, options, content });

@@ -8,6 +8,7 @@ mod slow_path;
 mod stage;
 
 mod cases {
+    pub mod bot_cannot_set_an_alarm;
     pub mod buffered_set_is_no_repeat;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
@@ -68,6 +69,7 @@ fn main() -> Fallible<()> {
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "stuck_send_keeps_ledger_away" => finish(virtual_time()?, stuck_send_keeps_ledger_away::run()),
         "wider_folder_is_saved" => finish(virtual_time()?, wider_folder_is_saved::run()),
+        "bot_cannot_set_an_alarm" => finish(virtual_time()?, bot_cannot_set_an_alarm::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }

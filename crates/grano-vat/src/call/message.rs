@@ -25,8 +25,7 @@ pub(crate) struct Message {
     /// The object whose call sent it, as a [giver](Object::giver).
     pub from: Option<ObjectId>,
     pub trace: Option<Box<TraceContext>>,
-    /// See [`turn::is_for_share`](crate::turn::is_for_share).
-    pub is_for_share: bool,
+    pub share: grano_wire::ForShare,
     /// The plain task or thread that sent it. Nobody knows for whom that works.
     pub strand: Option<Strand>,
     /// The gates of the guards that it has passed. See `recall`.

@@ -17,6 +17,7 @@ mod model;
 mod places;
 mod route;
 mod row;
+pub(crate) mod served;
 mod set;
 mod single;
 pub(crate) mod tenure;

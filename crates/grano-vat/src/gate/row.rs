@@ -37,6 +37,7 @@ impl Row {
             terms: terms.iter().chain(new_terms).cloned().collect(),
             lent,
             membranes,
+            served_as: 0.into(),
             gate: gate.clone(),
             rest: rest.clone(),
             len: rest.len() + 1,

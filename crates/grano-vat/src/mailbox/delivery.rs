@@ -57,7 +57,7 @@ pub(crate) enum Source {
         /// The sender, if it relays the message for a party on another wire.
         relay: Option<Arc<Peer>>,
         trace: Option<Box<TraceContext>>,
-        is_for_share: bool,
+        share: grano_wire::ForShare,
         duty: Duty,
         /// [`Message::from`](crate::call::Message::from), or the root's, which saves every message a word.
         from: ObjectId,

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use grano_proto::rules::{Rule, mark};
-use grano_wire::{Error, ErrorKind, Result};
+use grano_wire::{Error, ErrorKind, ForShare, Result};
 
-use super::context::{Serving, gates, is_for_share, with_call};
+use super::context::{Serving, gates, is_for_share, peer, with_call};
 use super::tally::Undecided;
 use crate::call::Promise;
 use crate::cap::Cap;
@@ -33,10 +33,15 @@ pub fn is_for_unknown_share() -> bool {
     is_for_share() && known_membranes().is_none()
 }
 
+/// That share, if this node has lately served it and the call's message has named it. Its gates only restrict.
+pub fn share_of_caller() -> Option<Gates> {
+    Some(peer()?.vat.served.find(with_call(|call| call.tally.came.share)?)?.claimed())
+}
+
 pub(super) fn known_membranes() -> Option<Result<Gates>> {
     with_call(|Serving { gates, tally, .. }| match tally.inherited() {
         Some(inherited) => Some(inherited.clone().and_then(|inherited| gates.membranes().union(&inherited))),
-        None if tally.came.is_for_share && Rule::FlagSharedCalls.holds() => None,
+        None if tally.came.share != ForShare::NONE && Rule::FlagSharedCalls.holds() => None,
         None => Some(Ok(gates.membranes().clone())),
     })?
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use event_listener::Event;
 use grano_proto::Stake;
-use grano_wire::{CallOptions, Error, ObjectId, PartyId, TraceContext};
+use grano_wire::{CallOptions, Error, ForShare, ObjectId, PartyId, TraceContext};
 
 use super::tally::Tally;
 use crate::call::{Control, Upstream};
@@ -164,12 +164,30 @@ impl Context {
     pub(super) fn is_for_share(&self) -> bool {
         match self {
             Context::Turn(Turn { target, tally, .. }) => {
-                tally.came.is_for_share || target.gates().has_membrane()
+                tally.came.share != ForShare::NONE || target.gates().has_membrane()
             }
-            Context::Late(Late { gates, tally, .. }) => tally.came.is_for_share || gates.has_membrane(),
+            Context::Late(Late { gates, tally, .. }) => {
+                tally.came.share != ForShare::NONE || gates.has_membrane()
+            }
             Context::Task(..) => false,
             Context::TaskForShare(..) => true,
         }
+    }
+
+    /// What its messages say of that share.
+    #[inline]
+    pub(super) fn share(&self) -> ForShare {
+        let (came, gates) = match self {
+            Context::Turn(Turn { target, tally, .. }) => (tally.came.share, target.gates()),
+            Context::Late(Late { gates, tally, .. }) => (tally.came.share, gates),
+            Context::Task(_) => return ForShare::NONE,
+            Context::TaskForShare(_) => return ForShare::UNNAMED,
+        };
+        if !gates.has_membrane() || came == ForShare::UNNAMED {
+            return came;
+        }
+        let own = gates.membranes().name_as_served(|| self.peer());
+        own.or_unnamed(came != ForShare::NONE && came != own)
     }
 
     #[inline]

@@ -8,7 +8,7 @@ use grano_proto::{Duty, Stake};
 use grano_wire::{ObjectId, TraceContext};
 
 use super::access::known_membranes;
-use super::context::{Context, Serving, call_number, is_for_share, trace, with, with_call};
+use super::context::{Context, Serving, call_number, trace, with, with_call};
 use super::strand::Strand;
 use crate::call::{Control, Message, Payload, Recipient, Responder};
 use crate::cap::Cap;
@@ -87,9 +87,9 @@ pub fn with_options<R>(options: Options, work: impl FnOnce() -> R) -> (R, Vec<Ar
     (OPTIONS.set(&scope, work), scope.1.into_inner())
 }
 
-/// A message's stake, and whether it is for a share, unless the running code adds anything else to it.
+/// A message's stake, and the share that it is for, unless the running code adds anything else to it.
 #[inline(always)]
-pub(crate) fn plain_message(is_call: bool) -> Option<(Stake, bool)> {
+pub(crate) fn plain_message(is_call: bool) -> Option<(Stake, grano_wire::ForShare)> {
     with(
         #[inline(always)]
         |context| {
@@ -97,7 +97,7 @@ pub(crate) fn plain_message(is_call: bool) -> Option<(Stake, bool)> {
             let is_plain =
                 (is_own || !is_call) && context.and_then(Context::trace).is_none() && !OPTIONS.is_set();
             let stake = if is_call { Stake::Call } else { Stake::Send };
-            is_plain.then(|| (stake, context.is_some_and(Context::is_for_share)))
+            is_plain.then(|| (stake, context.map(Context::share).unwrap_or_default()))
         },
     )
 }
@@ -122,8 +122,11 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
         prepare(&mut payload);
         note_callbacks(&payload);
     }
-    let ((sender, from, cause), mut trace, is_for_share) =
-        (sender(needs_sender), trace().map(Box::new), is_for_share());
+    let ((sender, from, cause), mut trace, share) = (
+        sender(needs_sender),
+        trace().map(Box::new),
+        with(|context| context.map(Context::share).unwrap_or_default()),
+    );
     if OPTIONS.is_set() {
         OPTIONS.with(|(options, calls)| {
             trace = options.trace.map(Box::new).or(trace.take());
@@ -134,7 +137,7 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
             }
         });
     }
-    if is_for_share
+    if share != grano_wire::ForShare::NONE
         && needs_sender
         && responder.wants_reply()
         && let Some(gates) = known_membranes()
@@ -148,7 +151,7 @@ pub(crate) fn new_message(mut payload: Payload, mut responder: Responder, needs_
         sender,
         from,
         trace,
-        is_for_share,
+        share,
         strand: Strand::current(),
         guard: Default::default(),
         duty,

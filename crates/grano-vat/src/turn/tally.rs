@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 
 use grano_proto::{Stake, Unstarted};
-use grano_wire::{Error, ObjectId, Result};
+use grano_wire::{Error, ForShare, ObjectId, Result};
 use parking_lot::Mutex;
 
 use crate::call::Upstream;
@@ -42,8 +42,8 @@ pub(crate) struct Tally {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Came {
     pub stake: Stake,
-    /// Whoever made it was working [for a share](super::is_for_share).
-    pub is_for_share: bool,
+    /// The [share](super::is_for_share) that whoever made it was working for.
+    pub share: ForShare,
     pub wants_reply: bool,
     pub cost: u32,
     /// See [`Parked`](crate::mailbox::Parked).

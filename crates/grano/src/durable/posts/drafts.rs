@@ -199,6 +199,10 @@ impl Desk {
     fn shares(&self) -> Result<(Access, Guests)> {
         let access = crate::access()?;
         if access.is_for_unknown_share && self.guests.is_none() {
+            if let Some(share) = turn::share_of_caller() {
+                let Outbox { term, tenant, .. } = &*self.outbox;
+                return Ok((access, tenant.guests_among(term, &share, &Guests::default())?));
+            }
             return Err(invalid(
                 "this post would outlast its caller's share, which is unknown here: post it in the shared method \
                  itself, or say `outright`. If a plain task or thread made this call for no caller, make it in `peer.spawn_own`",

@@ -6,6 +6,7 @@ mod faults;
 mod guests;
 mod kills;
 mod letters;
+mod listeners;
 mod repeats;
 
 use std::rc::Rc;
