@@ -180,8 +180,8 @@ impl Context {
         let (came, gates) = match self {
             Context::Turn(Turn { target, tally, .. }) => (tally.came.share, target.gates()),
             Context::Late(Late { gates, tally, .. }) => (tally.came.share, gates),
-            Context::Task(_) => return ForShare::NONE,
-            Context::TaskForShare(_) => return ForShare::UNNAMED,
+            Context::Task(..) => return ForShare::NONE,
+            Context::TaskForShare(..) => return ForShare::UNNAMED,
         };
         if !gates.has_membrane() || came == ForShare::UNNAMED {
             return came;
