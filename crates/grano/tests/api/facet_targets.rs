@@ -130,7 +130,11 @@ async fn nor_one_on_the_facets_own_node_whose_other_neighbours_do_not_wait() -> 
                 (if is_host { it.host.clone() } else { neighbour().await? }, neighbour().await?);
             let _busy = it.first.stay_busy();
             sleep(SECOND).await;
-            holder.1.oneway().write(0usize, 1u32)?;
+            // A host's own reference takes no one-way message that is forwarded.
+            let _call = is_host.then(|| holder.1.write(0usize, 1u32));
+            if !is_host {
+                holder.1.oneway().write(0usize, 1u32)?;
+            }
             sleep(pause).await;
             if !pause.is_zero() {
                 give(&bystander.0, &bystander.1, &it.alice).await?.write(1usize, 0u32).await?;
