@@ -28,6 +28,7 @@ pub(crate) struct Stalled {
     pub objects: BTreeSet<ObjectId>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub(crate) enum Step {
     Send(Cap, Message, (Charge, Option<Token>, Option<UnsentSend>), Option<Arc<Payload>>),
     /// A reference that was passed on behind those messages.
