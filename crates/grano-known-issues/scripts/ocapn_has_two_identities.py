@@ -1,16 +1,18 @@
-"""Over OCapN, one document is one object, whether it is taken from a share or from a share inside that."""
+"""Over OCapN, another node's document is one object, whether it is taken from a share or from a share inside that."""
 
 import asyncio
 
-from rig import CONTROL, bug, call, lone, must
+from rig import CONTROL, Node, bug, call, lone, must
 from rig.ocapn import Client
 
 node = lone(ocapn=True)
 node.ok("tenant", "add", "carol")
+far = Node.init("far").start().wait_ready()
+far.ok("tenant", "add", "carol")
 tickets = []
-for kind, name in [("share", "outer"), ("share", "inner"), ("document", "plan")]:
-    node.ok("object", "create", "carol", kind, name)
-    tickets.append(node.ok("ticket", "mint", "carol", kind, name, "--first-contact"))
+for home, kind, name in [(node, "share", "outer"), (node, "share", "inner"), (far, "document", "plan")]:
+    home.ok("object", "create", "carol", kind, name)
+    tickets.append(home.ok("ticket", "mint", "carol", kind, name, "--first-contact"))
 outer, inner, plan = tickets
 for share, name, item in [(outer, "inner", inner), (outer, "plan", plan), (inner, "plan", plan)]:
     must(call(share, "link", name, item))

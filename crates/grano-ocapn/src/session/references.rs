@@ -72,9 +72,16 @@ impl Exported {
         }
     }
 
+    /// A position is an identity, so one object behind the same gates has one, whoever has handed it out.
+    fn joined(&self, other: &Self) -> Option<Self> {
+        let (Self::Object(one), Self::Object(other)) = (self, other) else { return None };
+        one.joined(other).map(Self::Object)
+    }
+
     fn path_hash(&self) -> u64 {
         match self {
-            Self::Object(cap) | Self::Promise(cap, _) => cap.path_hash(),
+            Self::Object(cap) => cap.hash_without_past(),
+            Self::Promise(cap, _) => cap.path_hash(),
             Self::Resolver { resolver, .. } => resolver.address() as u64,
         }
     }
@@ -89,8 +96,15 @@ impl Session {
     /// Counts one more mention of one of our references.
     pub(super) fn export(&mut self, exported: Exported) -> Position {
         let (path, row) = (exported.path_hash(), (exported, self.handle.budget.charge(0)));
-        let (ExportId(position), _) = self.exports.send(ONLY, path, row, |a, b| a.0.has_same_path(&b.0));
-        position
+        let joined = Cell::new(None);
+        let is_same = |(known, _): &(Exported, _), (new, _): &(Exported, _)| {
+            known.has_same_path(new) || known.joined(new).map(|it| joined.set(Some(it))).is_some()
+        };
+        let (id, _) = self.exports.send(ONLY, path, row, is_same);
+        if let Some(joined) = joined.into_inner() {
+            self.exports.replace(id, (joined, self.handle.budget.charge(0)));
+        }
+        id.0
     }
 
     pub(super) fn exported(&self, position: Position) -> Result<&Exported, Violation> {

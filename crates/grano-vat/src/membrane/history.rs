@@ -1,4 +1,4 @@
-//! A reference's past in a form that its host can save, so that it is still known when it comes back to a folder.
+//! Keeping a reference's past where it is saved, or joined with another, so that it is still known when it comes back to a folder.
 
 use std::sync::Arc;
 
@@ -6,9 +6,13 @@ use grano_wire::{KeptNote, Note, ObjectId, PublicKey};
 
 use super::Membrane;
 use super::restore::{Past, Place, Record};
-use crate::cap::Cap;
+use crate::cap::object::{FACET, FORWARDS};
+use crate::cap::{Cap, Kind};
 use crate::gate::Gates;
 use crate::turn::Caller;
+
+/// A folder looks at each when the reference comes back.
+const MOST_PASTS: usize = 16;
 
 /// One membrane that a reference has gone out through.
 pub struct Outing {
@@ -33,6 +37,31 @@ pub struct Through {
 }
 
 impl Cap {
+    /// One reference that can do all that these two can, if they lead to one local object and differ only in who handed it out.
+    pub fn joined(&self, other: &Cap) -> Option<Cap> {
+        let (Kind::Gated(one), Kind::Gated(two)) = (&self.0, &other.0) else { return None };
+        // A facet keeps each path's forwards in order, and an export has room for one note.
+        let must_stay = |it: &Cap| it.holder().is_some() || it.note().is_some();
+        let is_facet = one.object.has(FACET) || one.object.has(FORWARDS);
+        if !Arc::ptr_eq(&one.object, &two.object)
+            || one.gates != two.gates
+            || is_facet
+            || must_stay(self)
+            || must_stay(other)
+        {
+            return None;
+        }
+        let new = two.past.each().iter().filter(|it| !one.past.each().contains(it));
+        let pasts = Vec::from_iter(one.past.each().iter().chain(new).cloned());
+        (pasts.len() <= MOST_PASTS)
+            .then(|| Cap::behind(&one.object, Past::Several(pasts.into()), one.gates.clone()))
+    }
+
+    /// A [path's hash](Self::path_hash) that those share which can be joined.
+    pub fn hash_without_past(&self) -> u64 {
+        self.path_hash() ^ self.end().past().hash()
+    }
+
     /// The past of this local reference, the latest first.
     pub fn outings(&self) -> impl Iterator<Item = Outing> {
         std::iter::successors(self.past().record(), |it| it.past.record()).map_while(|it| self.outing(it))

@@ -29,6 +29,8 @@ pub(crate) enum Past {
     /// This object, of its own host's, handed it out with no gate or guard. That is usual, and takes no record.
     Bare(ObjectId),
     Recorded(Arc<Record>),
+    /// Its holder has had it in each of these ways. See [`Cap::joined`].
+    Several(Arc<Vec<Past>>),
 }
 
 pub(crate) struct Record {
@@ -77,7 +79,11 @@ impl Object {
 
 impl Past {
     pub(super) fn record(&self) -> Option<&Record> {
-        if let Past::Recorded(record) = self { Some(record) } else { None }
+        self.each().iter().find_map(|it| if let Past::Recorded(record) = it { Some(&**record) } else { None })
+    }
+
+    pub(super) fn each(&self) -> &[Past] {
+        if let Past::Several(pasts) = self { pasts } else { std::slice::from_ref(self) }
     }
 
     #[inline]
@@ -86,6 +92,7 @@ impl Past {
             Past::Unknown => 0,
             Past::Bare(by) => by.0,
             Past::Recorded(record) => record.hash,
+            Past::Several(pasts) => pasts.iter().map(Past::hash).fold(0, u64::wrapping_add),
         }
     }
 }
@@ -357,6 +364,12 @@ impl Membrane {
         }
         let was = match &cap.0 {
             Kind::Gated(gated) => match &gated.past {
+                Past::Several(pasts) => {
+                    let by = |past: &Past| {
+                        self.comeback(&Cap::behind(&gated.object, past.clone(), gated.gates.clone()))
+                    };
+                    return pasts.iter().filter_map(by).max_by_key(|it| matches!(it, Comeback::Restored(_)));
+                }
                 Past::Recorded(record) => {
                     let was = || Cap::behind(&gated.object, record.past.clone(), record.gates.clone());
                     self.guard_at_giver(cap, record)?.map(|guard| (was(), guard))

@@ -71,7 +71,7 @@ impl Gates {
 
 impl Past {
     fn fits_a_pass(&self) -> bool {
-        let Past::Recorded(record) = self else { return true };
+        let Past::Recorded(record) = self else { return !matches!(self, Past::Several(_)) };
         matches!(&record.place, Place::Here { through, guard, .. } if guard.is_empty() && through.fit_a_pass())
             && record.gates.fit_a_pass()
             && record.past.fits_a_pass()
