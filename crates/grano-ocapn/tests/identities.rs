@@ -35,7 +35,8 @@ async fn a_document_from_a_folder_and_its_subfolder_is_one_and_is_restored_to_ei
 
         let folder = bob.ocapn.open::<Folder>(&carol.ocapn.sturdy_ref(grant.ticket())).await.unwrap();
         let taken = folder.last().await.unwrap();
-        assert!(taken == folder.child(0usize).last().await.unwrap(), "{tenant}");
+        let again = folder.child(0usize).last().await.unwrap();
+        assert_eq!(Ref::identity(&taken).await.unwrap(), Ref::identity(&again).await.unwrap(), "{tenant}");
         for target in [folder.child(0usize).await.unwrap(), folder.child(1usize).await.unwrap(), folder] {
             target.add(&taken).await.unwrap();
         }
