@@ -45,7 +45,7 @@ pub async fn run() -> Fallible<()> {
     for share in erin.grants_of::<Page>("page", None, 9).await? {
         erin.revoke(share.id).await?;
     }
-    assert!(shelf.get("page").await?.read().await.is_err(), "his share stands");
+    assert!(shelf.get("page").await.is_err(), "his share stands");
     let _ = shelf.put("folder", &handed).await;
     acme.revoke(login.id()).await?;
     let read = async { shelf.get("folder").await?.get("page").await?.read().await };
