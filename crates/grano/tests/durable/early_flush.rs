@@ -1,10 +1,10 @@
 //! A flush that fails counts the messages behind it as they are, however soon its caller looks.
 
-use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use grano::testing::Network;
 use grano::{Bytes, Error, Lost, Node, Promise, Ref, Result};
 use tokio::time::sleep;
@@ -13,7 +13,7 @@ use crate::drains::Worker;
 
 /// Polls as it is woken, which is the soonest that a task on another thread could.
 struct Eager {
-    flush: Mutex<Pin<Box<dyn Future<Output = Result<()>> + Send>>>,
+    flush: Mutex<BoxFuture<'static, Result<()>>>,
     lost: Mutex<Option<Lost>>,
 }
 
