@@ -11,6 +11,7 @@ use grano_transport::{Address, Detached};
 use grano_vat::{LinkId, WorkerId, spin};
 
 use crate::census::thread_cpu_time;
+use crate::shortage::Shortage;
 use crate::udp::Dedicated;
 use crate::{tcp, websocket};
 
@@ -83,6 +84,7 @@ pub(crate) struct Desk {
     /// Each has the bits of an `f32`.
     load: AtomicU32,
     waits: AtomicU32,
+    pub(crate) shortage: Shortage,
     /// It is the first, or has been given links.
     pub(crate) is_needed: AtomicBool,
     /// The number of a worker that should have some of its tasks, plus one.

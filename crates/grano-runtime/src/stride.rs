@@ -99,7 +99,7 @@ pub(crate) struct Pacer {
     stride: Stride,
 }
 
-fn ramp(value: f32, [none, full]: [f32; 2]) -> f32 {
+pub(crate) fn ramp(value: f32, [none, full]: [f32; 2]) -> f32 {
     let part = (value - none) / (full - none);
     if part > 0. { part.min(1.) } else { 0. }
 }
@@ -127,8 +127,9 @@ impl Pacer {
     }
 
     /// `bytes_sent` is the worker's total. A node that is not [busy](crate::OutputRule::is_busy) has callers who wait for
-    /// each reply, or few links, and a stride would only slow those.
-    pub(crate) fn review(&mut self, worker: usize, bytes_sent: u64, is_busy: bool) {
+    /// each reply, or few links, and a stride would only slow those. But in a [`shortage`](crate::shortage) its turns
+    /// are so long that it would seem to be such a node.
+    pub(crate) fn review(&mut self, worker: usize, bytes_sent: u64, is_busy: bool, shortage: f32) {
         let bytes = (bytes_sent - std::mem::replace(&mut self.bytes_sent, bytes_sent)) as f32;
         let (span, sums) =
             (std::mem::take(&mut self.span), Rates { bytes, ..std::mem::take(&mut self.sums) });
@@ -141,7 +142,7 @@ impl Pacer {
         let need = ramp(node.busy, NODE_LOAD).max(ramp(own.busy, WORKER_LOAD));
         let gain = ramp(node.at_sockets / node.busy, SOCKETS_PART)
             .min(ramp(node.bytes / node.flushes, PACKET_BYTES));
-        self.stride = Stride(if is_busy { need.min(gain) } else { 0. });
+        self.stride = Stride(need.min(shortage.max(if is_busy { gain } else { 0. })));
         workers[worker].1 = self.stride;
     }
 }
@@ -156,13 +157,14 @@ mod tests {
         at_sockets: f32,
         packet_bytes: u64,
         is_busy: bool,
+        shortage: f32,
     }
 
     impl Node {
         fn new() -> Node {
             let efforts = Arc::<Efforts>::default();
             let pacers = (0..2).map(|_| Pacer::new(efforts.clone())).collect();
-            Node { pacers, at_sockets: 0.4, packet_bytes: 2000, is_busy: true }
+            Node { pacers, at_sockets: 0.4, packet_bytes: 2000, is_busy: true, shortage: 0. }
         }
 
         /// Their strides after so many milliseconds with these loads.
@@ -173,7 +175,12 @@ mod tests {
                 let (at_sockets, idle) = (busy.mul_f32(self.at_sockets), length.saturating_sub(busy));
                 pacer.count_flush();
                 if pacer.record(&Lap { length, at_sockets, idle, queue: Duration::ZERO }) {
-                    pacer.review(worker, pacer.bytes_sent + 10 * self.packet_bytes, self.is_busy);
+                    pacer.review(
+                        worker,
+                        pacer.bytes_sent + 10 * self.packet_bytes,
+                        self.is_busy,
+                        self.shortage,
+                    );
                 }
             }
             [0, 1].map(|worker| self.pacers[worker].stride().part())
@@ -192,6 +199,12 @@ mod tests {
     #[test]
     fn a_full_worker_that_has_no_help_takes_it_too() {
         assert_eq!(Node::new().run(100, [1., 0.]), [1., 0.]);
+    }
+
+    #[test]
+    fn so_does_one_that_is_short_of_a_core_however_seldom_it_sends() {
+        let mut node = Node { is_busy: false, packet_bytes: 40_000, shortage: 1., ..Node::new() };
+        assert_eq!(node.run(100, [1., 0.]), [1., 0.]);
     }
 
     #[test]

@@ -1,9 +1,12 @@
 //! Which links should move to another worker. It has no clock or sockets of its own.
 //!
 //! A second worker costs wake-ups and cache misses, so one joins only when another is nearly full, and leaves when its
-//! load would fit elsewhere.
+//! load would fit elsewhere, or when [cores are short](super::thrift).
 
 use std::cmp::Reverse;
+
+use super::thrift::{Thrift, Verdict};
+use crate::shortage::Usage;
 
 /// A worker that uses this part of a core is nearly full.
 pub(super) const FULL: f32 = 0.88;
@@ -34,8 +37,15 @@ pub(super) struct Reading<Link> {
     pub(super) load: f32,
     /// For locks. They bring in no worker, but leave it no time for its tasks either.
     pub(super) waits: f32,
+    pub(super) usage: Usage,
     /// Each with its traffic.
     pub(super) links: Vec<(Link, u64)>,
+}
+
+impl<Link> Default for Reading<Link> {
+    fn default() -> Self {
+        Self { load: 0., waits: 0., usage: Usage::default(), links: Vec::new() }
+    }
 }
 
 pub(super) enum Move<Link> {
@@ -54,6 +64,7 @@ pub(super) enum Move<Link> {
 pub(super) struct Balance {
     /// The longest of the workers' strides, from zero to one.
     pub(super) stride: f32,
+    thrift: Thrift,
     settling: u32,
     light: u32,
     /// The sum of the last two loads that were joined.
@@ -78,18 +89,25 @@ impl Balance {
             self.last_pause = None;
         }
         self.trial = self.trial.saturating_sub(reviews);
-        if self.settling > 0 {
+        let at_work = at_work(&workers);
+        let usage = at_work.iter().map(|&it| workers[it].usage).fold(Usage::default(), Usage::plus);
+        let verdict = self.thrift.review(at_work.len(), usage, reviews);
+        if let (Verdict::Shrink, &[one, other, ..]) = (verdict, &at_work[..]) {
+            self.settling = SETTLING_REVIEWS;
+            return join(&workers, one, other).collect();
+        } else if self.settling > 0 {
             return Vec::new();
         }
         let full = FULL + FULLER_AT_STRIDE * self.stride;
-        let mut moves = relieve(&mut workers, full);
+        let allowed =
+            if verdict == Verdict::MayGrow { (0..workers.len()).collect() } else { at_work.clone() };
+        let mut moves = relieve(&mut workers, allowed, full);
         if !moves.is_empty() && std::mem::take(&mut self.trial) > 0 {
             self.pause = self.last_pause.map_or(FIRST_PAUSE, |last| LONGEST_PAUSE.min(PAUSE_GROWTH * last));
             self.last_pause = Some(self.pause);
         }
         let limit = if self.pause > 0 { SURELY_LIGHT.max(AFTER_FAILURE * self.joined) } else { LIGHT };
         let limit = limit.min(LIGHT - LIGHTER_AT_STRIDE * self.stride);
-        let at_work = at_work(&workers);
         let busy = |it: usize| workers[it].load + workers[it].waits;
         let by_busy = |one: &usize, other: &usize| busy(*one).total_cmp(&busy(*other));
         if let Some(to) = at_work.iter().copied().min_by(by_busy)
@@ -107,9 +125,8 @@ impl Balance {
             {
                 self.light = LIGHT_REVIEWS.min(self.light + reviews);
                 if self.light >= LIGHT_REVIEWS {
-                    let (to, from) = (one.min(other), one.max(other));
-                    (self.joined, self.trial) = (workers[to].load + workers[from].load, LIGHT_REVIEWS);
-                    moves.extend(workers[from].links.iter().map(|&(link, _)| Move::Link { link, to }));
+                    (self.joined, self.trial) = (workers[one].load + workers[other].load, LIGHT_REVIEWS);
+                    moves.extend(join(&workers, one, other));
                 }
             }
             _ => self.light = self.light.saturating_sub(HEAVY_REVIEW * reviews),
@@ -119,10 +136,14 @@ impl Balance {
     }
 }
 
-/// Evens each full worker out with an emptier one.
-fn relieve<Link: Copy>(workers: &mut [Reading<Link>], full: f32) -> Vec<Move<Link>> {
+/// Gives the earlier of two workers all the links of the later.
+fn join<Link: Copy>(workers: &[Reading<Link>], one: usize, other: usize) -> impl Iterator<Item = Move<Link>> {
+    workers[one.max(other)].links.iter().map(move |&(link, _)| Move::Link { link, to: one.min(other) })
+}
+
+/// Evens each full worker out with an emptier one, among those in `order`.
+fn relieve<Link: Copy>(workers: &mut [Reading<Link>], mut order: Vec<usize>, full: f32) -> Vec<Move<Link>> {
     let mut moves = Vec::new();
-    let mut order: Vec<_> = (0..workers.len()).collect();
     // One that is at work already and has half a core to spare comes before a new one.
     let rank = |&it: &usize| if it > 0 && workers[it].links.is_empty() { 0.5 } else { workers[it].load };
     order.sort_by(|one, other| rank(one).total_cmp(&rank(other)));
@@ -162,18 +183,23 @@ mod tests {
     struct Node {
         balance: Balance,
         places: Vec<usize>,
+        /// The cores that its machine has left for it, if they are few.
+        cores: Option<f32>,
     }
 
     impl Node {
         /// Returns how many moves those reviews make, and each worker's load after them.
         fn run(&mut self, needs: &[f32], reviews: usize) -> (usize, [f32; 4]) {
             self.places.resize(needs.len(), 0);
+            let cores = self.cores.unwrap_or(4.);
             let read = |places: &[usize], worker| {
                 let links = (0..needs.len()).filter(|&link| places[link] == worker);
-                let load = links.clone().map(|link| needs[link]).sum::<f32>().min(1.);
+                let share = (cores / (0..4).filter(|it| places.contains(it)).count() as f32).min(1.);
+                let load = (links.clone().map(|link| needs[link]).sum::<f32>() / share).min(1.);
                 Reading {
                     load,
                     waits: 0.,
+                    usage: Usage { running: load * share, waiting: load * (1. - share) },
                     links: links.map(|link| (link, (needs[link] * 1e6) as u64)).collect(),
                 }
             };
@@ -266,15 +292,29 @@ mod tests {
 
     #[test]
     fn a_full_worker_whose_link_is_too_heavy_to_move_gives_up_tasks() {
-        let workers = [1., 0.4].map(|load| Reading { load, waits: 0., links: vec![((), 1)] });
+        let workers = [1., 0.4].map(|load| Reading { load, links: vec![((), 1)], ..Reading::default() });
         assert!(matches!(Balance::default().review(workers.into(), 1)[..], [Move::Tasks { from: 0, to: 1 }]));
     }
 
     #[test]
     fn so_does_one_whose_time_goes_on_waiting_for_locks() {
         let workers = [(0.75, 0.25), (0.8, 0.), (0.55, 0.)];
-        let workers = workers.map(|(load, waits)| Reading { load, waits, links: vec![((), 1)] });
+        let workers =
+            workers.map(|(load, waits)| Reading { load, waits, links: vec![((), 1)], ..Reading::default() });
         assert!(matches!(Balance::default().review(workers.into(), 1)[..], [Move::Tasks { from: 0, to: 2 }]));
+    }
+
+    #[test]
+    fn an_overloaded_node_keeps_about_as_many_workers_as_it_gets_cores() {
+        let mut node = Node::default();
+        for (cores, workers) in [(4., 4), (1., 1), (1.9, 2), (4., 4)] {
+            node.cores = Some(cores);
+            node.run(&[0.5; 8], 400);
+            let is_right =
+                |_: &u32| node.run(&[0.5; 8], 1).1.iter().filter(|&&it| it > 0.).count() == workers;
+            let reviews = (0..1000).filter(is_right).count();
+            assert!(reviews >= 900, "with {cores} cores, in {reviews} reviews");
+        }
     }
 
     #[test]

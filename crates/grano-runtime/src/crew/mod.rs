@@ -9,6 +9,7 @@ mod berths;
 mod carrier;
 mod lodgers;
 mod spreading;
+mod thrift;
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;

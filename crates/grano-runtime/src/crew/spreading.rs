@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use grano_transport::{Address, Socket as _, Transport};
@@ -13,7 +13,7 @@ use tracing::debug;
 use super::balance::{Balance, FULL, Move, Reading};
 use super::lodgers::{HEAVY_LATELY, Lodgers};
 use super::{Crew, FIRST};
-use crate::desk::{Berth, Letter, SPAN, Tenancy, Traffic};
+use crate::desk::{Berth, Desk, Letter, SPAN, Tenancy, Traffic};
 use crate::network::Route;
 use crate::socket;
 use crate::tcp::TcpTransport;
@@ -332,15 +332,15 @@ impl Spreading {
 
     fn review(&mut self, now: Time, has_crowd: bool, is_steady: impl Fn(LinkId) -> bool) {
         let reviews = (now - std::mem::replace(&mut self.last_review, now)).div_duration_f32(SPAN) as u32;
-        let loads = self
-            .crew
-            .envs()
-            .map(|env| (env.desk.load(), env.desk.waits()))
-            .chain(std::iter::repeat((0., 0.)));
-        let mut workers: Vec<_> = loads
-            .take(self.given.len())
-            .map(|(load, waits)| Reading { load, waits, links: Vec::new() })
-            .collect();
+        let instant = Instant::now();
+        let read = |desk: &Desk| Reading {
+            load: desk.load(),
+            waits: desk.waits(),
+            usage: desk.shortage.usage(instant),
+            links: Vec::new(),
+        };
+        let mut workers: Vec<_> = self.crew.envs().map(|env| read(&env.desk)).collect();
+        workers.resize_with(self.given.len(), Reading::default);
         let may_give = self.is_restless || workers[0].load >= FULL;
         // These come back, to leave their sockets or for an errand, and go again.
         let mut visitors = Vec::new();

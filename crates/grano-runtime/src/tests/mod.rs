@@ -5,6 +5,7 @@ mod crew;
 mod datagrams;
 mod driver;
 mod relay;
+mod starved;
 mod streams;
 pub(crate) mod support;
 mod threads;

@@ -120,9 +120,16 @@ impl Tables {
         tenant.slowness == QUICK_JOBS
     }
 
+    /// One that only lost its core would bring in another thread, which would lack one too.
+    #[cold]
+    fn was_slow_by_itself(&self, nanos: u64) -> bool {
+        Duration::from_nanos(nanos - SLOW) >= self.env.waited_for_core()
+    }
+
     #[inline]
     pub(crate) fn end_job(&mut self, peer: PeerId, began: Time) -> &mut Tenant {
-        let (is_slow, cores) = (self.last_seen.0.saturating_sub(began.0) >= SLOW, &mut self.cores);
+        let took = self.last_seen.0.saturating_sub(began.0);
+        let (is_slow, cores) = (took >= SLOW && self.was_slow_by_itself(took), &mut self.cores);
         cores.running -= 1;
         // A slow one may have been counted as blocked.
         cores.blocked = cores.blocked.saturating_sub(is_slow.into()).min(cores.running);
