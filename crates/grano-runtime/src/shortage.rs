@@ -15,7 +15,7 @@ use crate::desk::SPAN;
 use crate::stride::ramp;
 
 /// A worker is not short while it waits for the first part of its time, and fully short at the second.
-pub(crate) const WAITING: [f32; 2] = [0.1, 0.22];
+const WAITING: [f32; 2] = [0.1, 0.22];
 /// A reading counts 1/e as much after this long. It is many of the kernel's time slices.
 const MEMORY: Duration = Duration::from_millis(100);
 

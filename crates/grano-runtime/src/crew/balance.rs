@@ -307,7 +307,7 @@ mod tests {
     #[test]
     fn an_overloaded_node_keeps_about_as_many_workers_as_it_gets_cores() {
         let mut node = Node::default();
-        for (cores, workers) in [(4., 4), (1., 1), (1.9, 2), (4., 4)] {
+        for (cores, workers) in [(4., 4), (1., 1), (1.8, 2), (4., 4)] {
             node.cores = Some(cores);
             node.run(&[0.5; 8], 400);
             let is_right =
