@@ -63,7 +63,34 @@ Each thread reads its running and waiting times from `/proc/thread-self/schedsta
 - While a worker waits for over a tenth of its time, a late owner that is not asleep keeps the sockets for up to 30 ms more.
 - A job's wait for a core does not count towards its being slow.
 - A full worker that is short of a core takes its full stride, and so calls no helper.
-- Two workers must get 1.35 cores between them, and each further one 0.8 more. If they get less and wait for a tenth of their time, none joins. At 22% one leaves, and none joins for half a second to two. At 15%, nodes that two workers could carry fell back to one.
+- Two workers must get 1.35 cores between them, and each further one 0.8 more. If they get less and wait for a tenth of their time, none joins.
+- If two get under 1.05 cores and wait for 30% of their time, one leaves, and none joins for half a second to two.
+
+## At full size
+
+A short `bad-minute` with the full rates, a million objects and no fault, on a quiet 32-core machine whose host withheld next to nothing. 76fd9979 and 46ccde07 took turns, with seeds 72111 to 72113. The second has the scripts, in `trials/`.
+**It gave a worker up sooner than today's rule does:** at 1.35 cores and 22%. A surge offers 1,008,000 messages a second.
+
+| | Before | After |
+|---|---|---|
+| No loops: thousand starts for each core | 66; 67; 70 | 66; 67; 67 |
+| The surge's worst second, ms. None had an error. | 188; 72; 47 | 54; 33; 49 |
+| Eleven loops: thousand starts for each core | 60; 54; 58 | 60; 62; 59 |
+| **That, against no loops** | 90%; 82%; 83% | 90%; 92%; 89% |
+| Thousand starts a second | 902; 815; 903 | 820; 873; 855 |
+| Errors | 124,387; 140,098; 39,466 | 301,713; 76,776; 233,174 |
+| Workers; their cores | 38 to 40; 15.0 to 15.6 | 28; 13.8 to 14.5 |
+| Threads that wait for a core; for a lock | 14 to 18; 1.8 to 2.7 | 3.0 to 3.8; 0.2 to 0.3 |
+| The p99 in the second after the next, ms | 762; 1,606; over 1% failed | 2,392; 1,622; over 1% failed |
+
+So each core did more, but the nodes left a core to the loops, and two runs of three had more errors. A node that needs 1.2 cores had fallen back to one worker, which cannot carry it.
+One worker starts about 76,000 messages a second, which two do on 1.15 cores. So a worker now leaves only below that. **That last change is by this reasoning, and was not timed.**
+
+## What stands in the way
+
+The goal of 85% for each core was met, and that of being back to normal in 2 s was not. This surge needs 15 cores for its workers and about 3 for the emulated network, which with eleven loops is nearly the whole machine. Its workers got 14 to 15.6.
+What does not fit waits for seconds in its senders' queues, and takes as long to clear. So it takes a cheaper message, or queues that are bounded in time.
+The table was not made with a fault, or for `revocable-peak`.
 
 ## What it costs
 

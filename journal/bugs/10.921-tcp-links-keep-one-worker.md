@@ -21,6 +21,8 @@ A link on TCP tries datagrams again every 30 to 60 s, which only the first worke
 
 **Tests.** `tests/streams.rs` in `grano-runtime`. Both ends move at random under more load than their sockets take, through a relay that cuts records into pieces. Every reply is checked, and no second connection may be made, since that would mend a loss. Others reset, stall and close a connection that a further worker has. Before the fix none of their links moves.
 
+**The workload.** On a quiet 32-core machine, 46ccde07 ran the whole of it with seeds 72111 to 72113. All three runs were valid, with no error or broken reference. The share p99 excess was 29, 26 and 24 ms, and that of the worst second 95, 62 and 33, on 13 cores. Node 0 had three workers in the surge.
+
 **Cost.** None to links on UDP. A crowd on TCP is balanced by load, and is not dealt among the workers as it comes.
 
 That workload also met [BBR's pauses](../bbr-pauses.md).
