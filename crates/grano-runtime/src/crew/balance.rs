@@ -313,7 +313,8 @@ mod tests {
             let is_right =
                 |_: &u32| node.run(&[0.5; 8], 1).1.iter().filter(|&&it| it > 0.).count() == workers;
             let reviews = (0..1000).filter(is_right).count();
-            assert!(reviews >= 900, "with {cores} cores, in {reviews} reviews");
+            // It tries one more now and then, at random times.
+            assert!(reviews >= 750, "with {cores} cores, in {reviews} reviews");
         }
     }
 

@@ -21,7 +21,13 @@ fn starved(test: impl AsyncFnOnce(&Node) + Send) {
         sched_setaffinity(None, &core).unwrap();
         thread::scope(|scope| {
             scopeguard::defer!(is_over.store(true, Relaxed));
-            (0..2).for_each(|_| _ = scope.spawn(|| while !is_over.load(Relaxed) {}));
+            (0..2).for_each(|_| {
+                _ = scope.spawn(|| {
+                    while !is_over.load(Relaxed) {
+                        std::hint::spin_loop()
+                    }
+                })
+            });
             let node = Node::with(NetConfig { threads: 4, ..NetConfig::default() });
             let _jobs = node.peer.spawn(std::future::poll_fn(|context| {
                 let start = Instant::now();
