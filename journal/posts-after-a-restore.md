@@ -15,8 +15,8 @@
 An alarm that an echo sets keeps the earliest time at which it could have rung in the lost history, and is an echo too unless that is after the restore. A date counts as a wait from now, since it may have been read from the clock ([3.1170](bugs/3.1170-instalments-paid-twice.md)). So an instalment that sets the next for a day later is listed for as many days as the backup was old. A letter's turn is an echo only if its sender says that it may have sent it before.
 
 **Keyed calls** cannot be told from new ones. Their posts carry a *lineage*: an id from the tenant's secret and the key, and a random mark of this run. A receiver keeps one row for each id. Posts of the same run all pass. One of another run does not run and is not refunded. It counts as delivered if both runs sent just that one post, and is listed otherwise.
-The id is hashed again for each letter and each host, so no receiver can use up another's. It follows through 32 letters in a row, so that an endless chain leaves no endless trail.
-An alarm leaves the id as it is, since a second run may take more alarms or fewer to the same payment ([3.1173](bugs/3.1173-replayed-key-pays-twice.md)). An order that recurs then has one row at its payee, kept for 30 days from its latest payment.
+The id is the same on every way, and a receiver knows it by a hash with its sender's secret, so no receiver can use up another's. It follows through 32 letters in a row, so that an endless chain leaves no endless trail.
+It was first hashed again at each step, but a second run may take more alarms ([3.1173](bugs/3.1173-replayed-key-pays-twice.md)) or more letters ([3.1210](bugs/3.1210-order-that-asks-again-pays-twice.md)) to the same payment. An order that recurs then has one row at its payee, kept for 30 days from its latest payment.
 
 | For an order that recurs | Why not |
 |---|---|

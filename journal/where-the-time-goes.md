@@ -144,3 +144,7 @@ These are 500 other machines again. The release is 944726eb as `--release`, and 
 - **The calm p99 is not half of 0.5.0's, and is not shown to differ.** It fell from run to run, whichever the build, and so did the time that the hosts took.
 - **The last were slower machines.** In each calm run the one in most of the slowest shares had lost 55 to 73% of its core, of which grano used about a tenth. [A rebalance](placement.md) is meant for those, and has not been tried here.
 - **With faults, nobody else had an error again.** Tickets answered within 2.8 s. Victims recovered 10 s after the kills and 15 s after the pause, where the goal is 10. What is left is [the hand-back](hand-back-at-a-peak.md).
+
+## 0.7.0 beside 0.6.0
+
+The question: a move now waits for more, and shuts in three rounds, and a busy node's turns have changed. With hundreds of quiet links to each one-core machine, do faults still cost bystanders nothing, do victims recover sooner, and is the calm p99 no worse? One large machine has a dozen busy links, and cannot say.

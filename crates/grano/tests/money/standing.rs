@@ -21,6 +21,8 @@ thread_local! {
 struct Purse {
     balance: i32,
     payee: Option<SavedRef<Purse>>,
+    /// The bank that an order asks, or the order that a bank answers.
+    partner: Option<SavedRef<Purse>>,
 }
 
 #[grano::object]
@@ -28,6 +30,23 @@ impl Purse {
     pub async fn set_payee(this: &This<Self>, payee: Ref<Purse>) -> Result<()> {
         let payee = Ref::save(&Ref::outright(&payee)).await?;
         this.update(|purse| purse.payee = Some(payee)).await
+    }
+
+    pub async fn set_partner(this: &This<Self>, partner: Ref<Purse>) -> Result<()> {
+        let partner = Ref::save(&Ref::outright(&partner)).await?;
+        this.update(|purse| purse.partner = Some(partner)).await
+    }
+
+    pub fn ask_until_paid(&mut self, #[once] key: CallKey) -> Result<()> {
+        self.partner.as_ref().unwrap().post().debit().send()
+    }
+
+    pub fn debit(&mut self) -> Result<()> {
+        if self.balance > 0 { self.pay() } else { self.partner.as_ref().unwrap().post().declined().send() }
+    }
+
+    pub fn declined(&mut self) -> Result<()> {
+        self.partner.as_ref().unwrap().post().debit().after(WAIT).send()
     }
 
     pub fn deposit(&mut self) {
@@ -166,6 +185,26 @@ async fn a_keyed_order_that_recurs_is_remembered_from_its_latest_payment() -> Re
         sleep(Duration::from_secs(200)).await;
         town.network.set_date(&town.nodes[0], start + (run + 1) * LONG_WAIT + WAIT);
         assert_eq!(town.balances().await?, [-2, 2]);
+        town.restore().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_one_that_asks_another_tenant_however_often() -> Result<()> {
+    let mut town = Town::new().await?;
+    let shop = town.nodes[0].peer("shop").await?;
+    shop.create("it", Purse::default()).await?;
+    let ticket = shop.mint::<Purse>("it").outright().await?.into_ticket();
+    drop(shop);
+    town.client.open::<Purse>(&ticket).set_partner(town.alice()).await?;
+    town.alice().set_partner(town.client.open::<Purse>(&ticket)).await?;
+    town.back_up().await?;
+    for asks in [3, 0] {
+        town.client.open::<Purse>(&ticket).ask_until_paid(CallKey::new("order")).await?;
+        sleep(asks * WAIT + WAIT / 2).await;
+        town.alice().deposit().await?;
+        assert_eq!(town.balances().await?, [0, 1]);
         town.restore().await?;
     }
     Ok(())

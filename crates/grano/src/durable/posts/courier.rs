@@ -228,7 +228,12 @@ impl<'a> Courier<'a> {
         if_withdrawn: &Error,
     ) -> Result<(Vec<Outcome>, Option<Error>)> {
         let (peer, ticket) = (self.worker.tenant.peer()?, self.handle.ticket()?);
-        let send = |(position, letter): &(u64, Letter)| {
+        let show = |(_, letter): &(u64, Letter)| {
+            let Worker { term, tenant, .. } = self.worker;
+            letter.source.lineage().map(|it| it.shown(term, &tenant.name, ticket.host())).transpose()
+        };
+        let lineages = letters.iter().map(show).collect::<Result<Vec<_>>>()?;
+        let send = |((position, letter), lineage): (&(u64, Letter), _)| {
             let Letter { stream, run, number, stamp, follows, ref source, .. } = *letter;
             let envelope = Envelope {
                 secret: ticket.secret().0,
@@ -239,7 +244,7 @@ impl<'a> Courier<'a> {
                 stamp,
                 follows,
                 call: has_calls.then(|| letter.content.call.clone()),
-                lineage: source.lineage().map(|it| it.shown_to(ticket.host())),
+                lineage,
                 may_be_repeat: *position < self.sent_before,
                 behalf: source.behalf(),
             };
@@ -252,7 +257,7 @@ impl<'a> Courier<'a> {
         let (mut outcomes, mut checked, mut has_gone_back) = (Vec::new(), None, false);
         let gap = self.worker.keys.gap(&self.to, &letters[0].1.stream);
         let mut has_given_up = gaps::read(&self.worker.term, &gap)?.given_up.is_some();
-        for reply in Vec::from_iter(letters.iter().map(send)) {
+        for reply in Vec::from_iter(letters.iter().zip(lineages).map(send)) {
             let early = || Error::overloaded("an earlier post has yet to arrive");
             let (Verdict { fate, missing }, latest) = match reply.await.and_then(verdict_in) {
                 Ok(Some(verdict)) => verdict,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Millis;
 use super::keyed::{self, Hash, KEPT};
 use super::receipts::Fate;
+use crate::durable::leadership::term::LeaderTerm;
 use crate::durable::objects::outbox::Outbox;
 use crate::durable::records;
 
@@ -17,8 +18,8 @@ const LONGEST: u8 = 32;
 /// What a post has of the keyed call that led to it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Lineage {
-    /// The same in each run of that call. No receiver can work out another's.
-    pub id: Hash,
+    /// The same in each run of that call, by whatever way the post has come.
+    id: Hash,
     run: CallRun,
     /// How many letters have led to this one.
     length: u8,
@@ -32,7 +33,7 @@ struct CallRun {
     mark: u64,
 }
 
-/// What a receiver keeps of the posts with one id.
+/// What a receiver keeps of the posts with one name.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Taken {
     run: CallRun,
@@ -42,27 +43,31 @@ pub(super) struct Taken {
     pub time: Millis,
 }
 
+fn secret_hash(term: &LeaderTerm, tenant: &str, bytes: &[u8]) -> Result<Hash> {
+    let secret = term.read_bytes(&records::peer_key(tenant))?.unwrap_or_default();
+    Ok(keyed::hash(&[&secret[..], bytes].concat()))
+}
+
 impl Lineage {
     /// For the turn of a call whose key has this hash.
     pub fn of_call(Outbox { term, tenant, .. }: &Outbox, key: Hash, time: Millis) -> Result<Self> {
-        let secret = term.read_bytes(&records::peer_key(&tenant.name))?.unwrap_or_default();
         let run = CallRun { time, mark: rand::random() };
-        Ok(Self { id: keyed::hash(&[&secret[..], &key].concat()), run, length: 0, is_only: true })
+        Ok(Self { id: secret_hash(term, &tenant.name, &key)?, run, length: 0, is_only: true })
     }
 
-    /// For each of a turn's `posts`. An alarm keeps the id, since another run may take more alarms to the same letter.
+    /// For each of a turn's `posts`.
     pub fn among(self, posts: usize) -> Self {
         Self { is_only: self.is_only && posts == 1, ..self }
     }
 
     /// For a letter.
     pub fn sent(self) -> Option<Self> {
-        let (id, length) = (keyed::hash(&self.id), self.length.saturating_add(1));
-        (length <= LONGEST).then_some(Self { id, length, ..self })
+        (self.length < LONGEST).then(|| Self { length: self.length + 1, ..self })
     }
 
-    pub fn shown_to(self, host: PublicKey) -> Self {
-        Self { id: keyed::hash(&[&self.id[..], &host.0].concat()), ..self }
+    /// With the name by which `host` knows it. Only the sender can work that out, so no receiver can use up another's.
+    pub fn shown(self, term: &LeaderTerm, sender: &str, host: PublicKey) -> Result<(Self, Hash)> {
+        Ok((self, secret_hash(term, sender, &[&self.id[..], &host.0].concat())?))
     }
 
     /// The fate of a post that must neither run nor be refunded, since its receiver has `taken` one from another run.

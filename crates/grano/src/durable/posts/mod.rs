@@ -15,7 +15,7 @@
 //! that of the run before it, or `first` if that is lower.
 //!
 //! 1. The sender calls `$post` on the reopened reference. Its one argument is an *envelope* in postcard: the saved
-//!    reference's secret, the stream, the run, `first`, the number, the call's bytes, its [lineage],
+//!    reference's secret, the stream, the run, `first`, the number, the call's bytes, its [lineage] and that one's name,
 //!    whether it may have been sent before, and for whom it was written: its owner, an unknown share, or up to 16
 //!    grants, each as in a voucher, with their expiry.
 //!    `first` is the lowest number that it has no verdict on, and at most 255 below this one.

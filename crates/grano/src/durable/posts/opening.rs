@@ -103,8 +103,8 @@ fn take_letter(
         Arrival::Repeat(known) => return answer(Some(known)),
         Arrival::Early => return answer(None),
     };
-    let (call, lineage) = (envelope.call.as_ref(), envelope.lineage);
-    let earlier = lineage.map_or(Ok(None), |it| desk.borrow_mut().taken(&it))?;
+    let (call, (lineage, name)) = (envelope.call.as_ref(), envelope.lineage.unzip());
+    let earlier = name.map_or(Ok(None), |it| desk.borrow_mut().taken(it))?;
     let fate = match (lineage.zip(earlier).and_then(|(lineage, taken)| lineage.repeat(call, &taken)), call) {
         (Some(fate), _) => fate,
         (None, None) => Fate::Withdrawn,
@@ -114,7 +114,7 @@ fn take_letter(
             desk.borrow_mut().begin_post(Past { echo, lineage }, envelope.behalf.clone());
             let fate = Fate::of(run(call))?;
             let now = millis(outbox.term.core.date());
-            receipt.taken = lineage.and_then(|it| Some((it.id, it.taken(call, &fate, now)?)));
+            receipt.taken = name.zip(lineage.and_then(|it| it.taken(call, &fate, now)));
             fate
         }
     };

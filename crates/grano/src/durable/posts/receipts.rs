@@ -63,7 +63,7 @@ pub(super) struct Envelope {
     pub follows: Stamp,
     /// `None` withdraws the letter, unless it has run.
     pub call: Option<Bytes>,
-    pub lineage: Option<Lineage>,
+    pub lineage: Option<(Lineage, Hash)>,
     pub may_be_repeat: bool,
     pub behalf: Behalf,
 }
@@ -221,7 +221,7 @@ pub(super) struct Receipt {
     progress: Progress,
     missing: u64,
     streams: Option<(Vec<u8>, Streams)>,
-    /// By the id of the letter's lineage.
+    /// By the name of the letter's lineage.
     pub taken: Option<(Hash, Taken)>,
 }
 
