@@ -32,8 +32,10 @@ Its holders have been told that their references follow, and would go on taking 
 | Refuse the open, until the program chooses | It breaks each method that only calls a service by its ticket. |
 | Any open stops all its tenant's objects following | One ticket in `main` would do that. |
 
-**Cost.** An object that only calls a service also stops following, unless its type says `follows`. If its first open comes after a move's Shut, the messages that its holders have kept are lost, and counted.
+**Cost.** An object that only calls a service also stops following, unless its type says `follows`.
 
-**Tests.** `a_listener_whose_ticket_came_as_text_subscribes_again` and `an_object_that_has_stopped_following_loses_no_message`.
+**A wrong turn.** At first an object dropped out at any time. After a move's Shut that lost the messages which its holders had kept, also for an object that has no listener. So it now waits until that move is over, and follows this once. A move that went back and shut everybody again would close that gap, but a busy ledger always has one more such object.
+
+**Tests.** `a_listener_whose_ticket_came_as_text_subscribes_again` and the two after it.
 
 **Still open** if the method puts the text in a channel or a static, and other code opens it with a `Peer` of its own. Nothing then ties the open to the object, and only the first or the last option above would cover it. `listener_in_a_registry_goes_deaf.rs` is the expected failure.

@@ -2,8 +2,10 @@
 //!
 //! Those holders were told that their references follow. So a move must not spare them, or it would lose their messages.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
+use grano_proto::TICK;
 use grano_wire::ObjectId;
 
 use crate::cap::Cap;
@@ -36,12 +38,30 @@ impl Cap {
 
 impl Peer {
     /// The ticket may be a listener's, who subscribes again only after a break.
-    pub fn note_ticket_opened_by(&self, object: ObjectId) {
+    pub fn note_ticket_opened_by(self: &Arc<Self>, object: ObjectId) {
+        if self.keepsake::<SeemsToHaveNoListener>(object).is_some() && !self.try_dropping_out(object) {
+            let peer = self.clone();
+            let trying = async move {
+                while !peer.is_removed() && !peer.try_dropping_out(object) {
+                    peer.vat.sleep_until(peer.vat.now() + TICK).await;
+                }
+            };
+            self.vat.spawn(trying).detach();
+        }
+    }
+
+    /// Fails while a move has spared its holders, who would lose the messages that they are keeping for the next home.
+    fn try_dropping_out(&self, object: ObjectId) -> bool {
+        let state = self.vat.lock();
+        if state.host.has_shut_senders_of(self.id) {
+            return false;
+        }
         if let Some(own) = self.keepsakes.lock().get_mut(&object)
             && let Some(mark) = own.iter_mut().find(|it| it.is::<SeemsToHaveNoListener>())
         {
             *mark = Box::new(MayHaveListener);
             self.has_dropouts.store(true, SeqCst);
         }
+        true
     }
 }

@@ -50,6 +50,11 @@ impl Tables {
         self.takers_of(peer).any(|it| it.extent.is_one_tenant())
     }
 
+    /// Whether a stop or a move has told the peer's holders which of their references follow.
+    pub(super) fn has_shut_senders_of(&self, peer: PeerId) -> bool {
+        self.drains.iter().any(|it| it.extent.has(Some(peer)) && it.shut_since.is_some())
+    }
+
     pub(crate) fn holds(&self, peer: PeerId) -> bool {
         self.takers_of(peer).any(|it| matches!(it.step, Step::Hold | Step::Cut))
     }

@@ -121,6 +121,7 @@ enum Opener {
     Method,
     Task,
     ForeignTask,
+    LateTask,
 }
 
 #[grano::object]
@@ -137,6 +138,10 @@ impl Radio {
         match opener {
             Opener::Method => drop(peer.spawn(relay(open(&peer)))),
             Opener::Task => drop(peer.spawn(async move { relay(open(&Peer::current().unwrap())).await })),
+            Opener::LateTask => drop(peer.clone().spawn(async move {
+                sleep(2 * SECOND).await;
+                relay(open(&peer)).await
+            })),
             Opener::ForeignTask => drop(tokio::spawn(async move { relay(open(&peer)).await })),
         }
     }
@@ -309,6 +314,34 @@ async fn an_object_that_has_stopped_following_loses_no_message() -> Result<()> {
         });
         left?;
         assert!(radio.numbers().await.is_err(), "{change:?}: it has followed");
+        assert_eq!(it.bob.open::<Radio>(&ticket).numbers().await?, accepted, "{change:?} {is_neighbour}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_opens_its_first_ticket_in_a_hold() -> Result<()> {
+    for (change, is_neighbour) in CHANGES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let it = Ring::start().await?;
+        let (ticket, dave) = (it.ticket(Radio::default()).await?, it.node(2).peer("dave").await?);
+        let ear = dave.host(Ear::default());
+        let text = dave.mint_for(&ear, "ear").outright().await?.ticket().to_string();
+        let holder = if is_neighbour { it.node(0).transient_peer() } else { it.alice.clone() };
+        let radio = holder.open::<Radio>(&ticket).await?;
+        let _keeps_hold = it.open(&it.bob, "other").await?.never();
+        radio.subscribe(text, Opener::LateTask).await?;
+
+        let sending = async {
+            let mut accepted = Vec::new();
+            for number in 0..400 {
+                accepted.extend(radio.oneway().say(number).is_ok().then_some(number));
+                sleep(MOMENT).await;
+            }
+            accepted
+        };
+        let (accepted, left) = tokio::join!(sending, it.leave(change));
+        left?;
+        sleep(5 * SECOND).await;
         assert_eq!(it.bob.open::<Radio>(&ticket).numbers().await?, accepted, "{change:?} {is_neighbour}");
     }
     Ok(())
