@@ -60,6 +60,8 @@ const FREEING: usize = 2;
 /// The node's own peer waits behind no more peers than this. It carries the ledger's heartbeats, and a round of
 /// hundreds of busy tenants can outlast those. Strangers can call it too, so it does not go first.
 const AHEAD_OF_OWN_PEER: usize = 4;
+/// Work that nobody is waiting for does not join a line that is this long.
+const CROWD: usize = 64;
 pub(crate) const REMAINS_PER_JOB: usize = 64;
 /// However busy a node is, slow work gets a job after this many others, and one for each [`SLOW_JOB_GAP`].
 const STEPS_PER_SLOW_JOB: usize = 128;
@@ -122,7 +124,7 @@ pub(crate) fn next_job(state: &mut State, now: Time) -> Option<Job> {
             .or_else(|| effects(state)),
         _ => urgent(state).or_else(|| tenants(state)).or_else(|| effects(state)),
     };
-    job.or_else(|| next_slow_job(state, now))
+    job.or_else(|| next_tenant_job::<FREEING>(state, now)).or_else(|| next_slow_job(state, now))
 }
 
 #[inline]
@@ -312,6 +314,30 @@ impl Tables {
         self.effects.push_back(effect);
         if self.effects.len() == 1 {
             self.env.wake();
+        }
+    }
+
+    /// For a task of the node's own. The end of a ledger's term wakes one for each of its gates, and no reply must wait
+    /// behind those. So a crowd joins the effects one at a time.
+    pub(crate) fn push_task(&mut self, task: Runnable) {
+        let run = Effect::Chore(Box::new(move || _ = task.run()));
+        if self.effects.len() < CROWD && self.crowd.is_empty() {
+            self.push(run)
+        } else {
+            self.crowd.push_back(run)
+        }
+    }
+
+    /// A dead holder may leave some to each of thousands of peers, and no message must wait for a round of those.
+    #[inline]
+    pub(crate) fn queue_remains(&mut self, peer: PeerId, remains: Box<dyn Send>) {
+        self.tenant(peer).remains.push(remains);
+        if self.runnable[ALL].len() + self.shifts.resting.len() < CROWD
+            && self.runnable[FREEING].len() < CROWD
+        {
+            self.list(peer);
+        } else if !std::mem::replace(&mut self.tenant(peer).is_listed[FREEING], true) {
+            self.line_up(FREEING, peer);
         }
     }
 
