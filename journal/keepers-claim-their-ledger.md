@@ -22,7 +22,7 @@ That would have kept a node from being added while two are dead, which is when o
 
 ## Nodes that the folder does not know
 
-The home cannot ask them, so they must speak. A keeper whose ledger its home does not serve tells that home so twice a second. The home takes that as an answer to its question, and lets 3 s pass from its start before it concludes.
+The home cannot ask them, so they must speak. A keeper whose ledger its home does not lead and serve tells that home so twice a second. The home takes that as an answer to its question, and lets 6 s pass from its start before it concludes, or 3 s if it has no records and is not forced.
 
 | How the home knows a real keeper | Why not |
 |---|---|
@@ -33,8 +33,10 @@ The home cannot ask them, so they must speak. A keeper whose ledger its home doe
 
 Every member has the secret, and an empty home can derive it. A claim shows a hash of it with the keeper's own key, so nobody else can use one.
 
-The 3 s are a timer, and nothing else can be had. A home that knows no real keeper, and hears from none, has the very files and messages of one whose fleet never grew.
+That is a timer, and nothing else can be had. A home that knows no real keeper, and hears from none, has the very files and messages of one whose fleet never grew.
+
+**What failed.** At first a keeper spoke only once another member served, and every wait was 3 s. A home that was rebuilt within a second of its kill had then had its 3 s, in one run of three on real processes.
 
 ## Costs
 
-A first start in a fleet takes 3 s, and a call to each node. So does a force or a start beside an empty keeper, if it comes that soon. A fleet of five or more does not serve while two of its nodes have never started.
+A first start in a fleet takes 3 s, and a call to each node. A force, or a start with records beside an empty keeper, ends no sooner than 6 s after the start. A fleet of five or more does not serve while two of its nodes have never started.

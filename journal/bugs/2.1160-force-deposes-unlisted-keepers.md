@@ -8,7 +8,7 @@
 
 **Fix.** [Keepers claim their ledger](../keepers-claim-their-ledger.md), so the force is refused and names them.
 
-**Cost.** A force ends no sooner than 3 s after its home's start. Keepers that cannot reach the home stay in [2.987](2.987-empty-home-founds-again.md).
+**Cost.** A force ends no sooner than 6 s after its home's start. Keepers that cannot reach the home stay in [2.987](2.987-empty-home-founds-again.md).
 
 **Test.** `no_force_deposes_keepers_that_the_homes_old_folder_does_not_list`.
 

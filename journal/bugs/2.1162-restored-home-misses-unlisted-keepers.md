@@ -8,6 +8,6 @@
 
 **Fix.** The same. The start hears the keepers that have claimed the ledger, and catches up from them.
 
-**Cost.** Such a start takes at least 3 s.
+**Cost.** Such a start takes at least 6 s.
 
 **Test.** `nor_does_a_start_with_its_former_keepers`, in `durable/virtual_time/founding.rs`.

@@ -10,4 +10,4 @@
 
 **Tests.** `an_empty_home_founds_no_ledger_with_former_keepers_that_never_heard_of_their_successors`, in `durable/virtual_time/founding.rs`. Two more there show what a new fleet and an added node wait for.
 
-**Still open** if the fleet file is older than the real keepers too, and they cannot reach the home in its first 3 s. No fix is possible: the three then have the files of a new fleet of three, hear what that hears, and that must start. The same holds for a force, or a restore beside empty keepers. `empty_home_founds_again.py` is the expected failure.
+**Still open** if the fleet file is older than the real keepers too, and they cannot reach the home in its first 3 s, or 6 s with records or a force. No fix is possible: the three then have the files of a new fleet of three, hear what that hears, and that must start. The same holds for a force, or a restore beside empty keepers. `empty_home_founds_again.py` is the expected failure.

@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
-use grano_ledger::{Batch, MemberId};
+use grano_ledger::{Batch, GroupStatus, MemberId};
 use grano_vat::{PublicKey, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::requests::Request;
@@ -19,9 +19,13 @@ use crate::durable::leadership::group::Groups;
 use crate::durable::{Services, contact, records};
 
 const CLAIM_EVERY: Duration = Duration::from_millis(500);
-const FOR_ANSWER: Duration = Duration::from_millis(500);
-/// By this long after its start, a home has heard from each keeper that can reach it.
-pub(super) const FOR_CLAIMS: Duration = Duration::from_secs(3);
+/// The link may have to be made anew.
+const FOR_ANSWER: Duration = Duration::from_secs(2);
+/// By this long after its start, a home has heard from each keeper that can reach it. If its machine died just before,
+/// they take 3 s to miss it.
+pub(super) const FOR_CLAIMS: Duration = Duration::from_secs(6);
+/// Every new fleet waits this long. Its keepers miss a process that has ended at once, and a new disk takes longer.
+pub(super) const FOR_FIRST_CLAIMS: Duration = Duration::from_secs(3);
 /// A keeper that has since been lost must not stand in the way of a force.
 const KEPT_FOR: Duration = Duration::from_secs(30);
 
@@ -66,21 +70,25 @@ impl Claim {
 
 /// It never returns.
 pub(super) async fn run(groups: &Arc<Groups>) {
-    let (services, mut has_secret) = (&groups.own.services, false);
+    let (services, mut has_secret, mut claims) = (&groups.own.services, false, JoinSet::new());
     loop {
         sleep(CLAIM_EVERY).await;
-        let claim = async |status: grano_ledger::GroupStatus| {
-            let home = status.members.iter().find(|it| it.id == status.home).cloned().map(contact)?;
-            let secret = services.ledger.peek_in(status.home, records::KEEPERS_SECRET).ok()??;
-            let proof = proof(secret.first_chunk()?, services.key).into();
-            let claim = Claim { keeper: services.key, proof, part: stand_ins::own_part(groups, home.key)? };
-            groups.ask_within::<()>(FOR_ANSWER, &home, Request::Claim(claim)).await.ok()
-        };
-        let mut kept = services.ledger.status();
-        kept.retain(|it| it.home != MemberId(services.key.0) && it.serving != Some(it.home));
-        let writing = async { has_secret = has_secret || write_secret(groups).await.unwrap_or(false) };
-        tokio::join!(join_all(kept.into_iter().map(claim)), writing);
+        while claims.try_join_next().is_some() {}
+        // A home that is rebuilt at once has had its wait before any keeper serves.
+        let lacks_home = |it: &GroupStatus| it.serving != Some(it.home) || it.leader != Some(it.home);
+        let kept = services.ledger.status().into_iter().filter(|it| it.home != MemberId(services.key.0));
+        kept.filter(lacks_home).for_each(|status| _ = claims.spawn(claim(groups.clone(), status)));
+        has_secret = has_secret || write_secret(groups).await.unwrap_or(false);
     }
+}
+
+async fn claim(groups: Arc<Groups>, status: GroupStatus) -> Option<()> {
+    let services = &groups.own.services;
+    let home = status.members.into_iter().find(|it| it.id == status.home).map(contact)?;
+    let secret = services.ledger.peek_in(status.home, records::KEEPERS_SECRET).ok()??;
+    let proof = proof(secret.first_chunk()?, services.key).into();
+    let claim = Claim { keeper: services.key, proof, part: stand_ins::own_part(&groups, home.key)? };
+    groups.ask_within(FOR_ANSWER, &home, Request::Claim(claim)).await.ok()
 }
 
 /// Returns whether this node's ledger has it.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep_until;
 
 use super::census::{Answer, Canvass, Gaps, Need};
-use super::claims::FOR_CLAIMS;
+use super::claims::{FOR_CLAIMS, FOR_FIRST_CLAIMS};
 use super::requests::Request;
 use crate::durable::leadership::group::Groups;
 use crate::durable::{Services, contact, member};
@@ -61,6 +61,7 @@ pub(super) fn own_part(groups: &Groups, home: PublicKey) -> Option<Part> {
 async fn strangers(
     services: &Services,
     home: PublicKey,
+    for_claims: Duration,
 ) -> Result<BTreeMap<PublicKey, Part>, BTreeSet<PublicKey>> {
     let copy = status(services, home).into_iter();
     let members = copy.flat_map(|it| it.members.into_iter().map(|member| member.id).chain(it.absent));
@@ -84,7 +85,7 @@ async fn strangers(
         services.groups.get().and_then(Weak::upgrade).filter(|_| home == services.key && !is_new)
     {
         if has_fleet {
-            sleep_until(groups.own.started + FOR_CLAIMS).await;
+            sleep_until(groups.own.started + for_claims).await;
         }
         services.claims.recent().into_iter().for_each(|(node, part)| _ = parts.entry(node).or_insert(part));
     }
@@ -97,8 +98,11 @@ pub(in crate::durable) async fn find_keepers(
     groups: &Arc<Groups>,
 ) -> Result<Vec<Member>, BTreeSet<PublicKey>> {
     let services = groups.own.services.clone();
+    let has_records = status(&services, services.key).is_some_and(|it| it.applied > 0);
+    let for_claims = if has_records { FOR_CLAIMS } else { FOR_FIRST_CLAIMS };
     // In a task, since the ledger's own thread renews every lease.
-    let asking = services.runtime.clone().spawn(async move { strangers(&services, services.key).await });
+    let asking =
+        services.runtime.clone().spawn(async move { strangers(&services, services.key, for_claims).await });
     let found = asking.await.unwrap_or_else(|_| Err(BTreeSet::new()))?;
     let locate = |(key, mut part): (PublicKey, Part)| {
         member(Contact { key, hints: part.keepers.remove(&key).unwrap_or_default() })
@@ -111,7 +115,7 @@ pub(in crate::durable) async fn find_keepers(
 /// A force hears only from the members that the copy names. It would put old records in place of those.
 pub(in crate::durable) async fn check_no_stranger_keeps(services: &Services, home: PublicKey) -> Result<()> {
     let refusal = |why: String| Error::new(ErrorKind::Invalid, format!("nothing was forced, since {why}"));
-    let strangers = strangers(services, home).await.map_err(|silent| {
+    let strangers = strangers(services, home, FOR_CLAIMS).await.map_err(|silent| {
         if silent.is_empty() {
             return refusal(format!("it must first ask {}", Gaps::NoFleet));
         }

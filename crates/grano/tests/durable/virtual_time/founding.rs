@@ -40,7 +40,7 @@ async fn an_empty_home_founds_no_ledger_with_former_keepers_that_never_heard_of_
 
 /// A fleet of three grows by two, which take the places of the first node's keepers. The three are then lost, with the
 /// shelf at 1. Returns their first files too.
-async fn renewed() -> Result<(Yard, Ticket, Vec<Files>)> {
+async fn renewed(seconds_down: u32) -> Result<(Yard, Ticket, Vec<Files>)> {
     let mut it = Yard::running(1, 3).await;
     let (ticket, first) = (it.furnish(0).await?, Vec::from_iter((0..3).map(|node| it.files(node))));
     it.copy_aside(0).await;
@@ -59,14 +59,14 @@ async fn renewed() -> Result<(Yard, Ticket, Vec<Files>)> {
     }
     assert_eq!(it.network.peer().await.open::<Shelf>(&ticket).bump().await?, 1);
     it.lose(0).await;
-    sleep(30 * SECOND).await;
+    sleep(seconds_down * SECOND).await;
     Ok((it, ticket, first))
 }
 
 #[tokio::test(start_paused = true)]
 async fn no_force_deposes_keepers_that_the_homes_old_folder_does_not_list() -> Result<()> {
     for has_records in [false, true] {
-        let (mut it, _, first) = renewed().await?;
+        let (mut it, _, first) = renewed(30).await?;
         it.edit(0, |files| *files = first[0].clone());
         if has_records {
             it.put_back(0);
@@ -83,8 +83,8 @@ async fn no_force_deposes_keepers_that_the_homes_old_folder_does_not_list() -> R
 
 #[tokio::test(start_paused = true)]
 async fn nor_does_a_start_with_its_former_keepers() -> Result<()> {
-    for has_records in [false, true] {
-        let (mut it, ticket, first) = renewed().await?;
+    for (has_records, seconds_down) in [false, true].into_iter().flat_map(|it| [(it, 30), (it, 0)]) {
+        let (mut it, ticket, first) = renewed(seconds_down).await?;
         if has_records {
             it.put_back(0);
         }
@@ -101,7 +101,7 @@ async fn nor_does_a_start_with_its_former_keepers() -> Result<()> {
 
 #[tokio::test(start_paused = true)]
 async fn a_home_with_no_fleet_file_does_not_take_that_for_an_answer() -> Result<()> {
-    let (mut it, _, first) = renewed().await?;
+    let (mut it, _, first) = renewed(30).await?;
     for real in 3..5 {
         it.kill(real).await;
     }
