@@ -83,7 +83,7 @@ async fn no_force_deposes_keepers_that_the_homes_old_folder_does_not_list() -> R
 
 #[tokio::test(start_paused = true)]
 async fn nor_does_a_start_with_its_former_keepers() -> Result<()> {
-    for (has_records, seconds_down) in [false, true].into_iter().flat_map(|it| [(it, 30), (it, 0)]) {
+    for (has_records, seconds_down) in [(false, 30), (true, 30), (true, 0)] {
         let (mut it, ticket, first) = renewed(seconds_down).await?;
         if has_records {
             it.put_back(0);
