@@ -19,7 +19,7 @@ use crate::cap::{BoxFuture, Cap};
 use crate::gate::tenure::{Errand, Tenure};
 use crate::peer::Peer;
 use crate::turn::Turn;
-use crate::wait::{any, either, until};
+use crate::wait::{any, until};
 
 scoped_tls::scoped_thread_local!(static UNANSWERED: RefCell<Vec<Responder>>);
 
@@ -78,22 +78,18 @@ impl Turn {
         })
     }
 
-    /// For an async method that is starting: what to wrap it in, if its call can meet the end of a term.
+    /// For an async method that is starting, if it may outlast its caller's term: what to run beside it. That fails the
+    /// call at the term's end, since the method's own answer would be withheld by then. It never completes.
     #[inline]
-    pub(crate) fn bounds(&self, responder: &mut Responder) -> Option<Bounds> {
-        let lifetime = self.lifetime();
-        let may_outlast =
-            self.target.gates().needs_lease() && lifetime.as_ref().is_none_or(|it| it.in_hand.is_some());
-        let release =
-            (may_outlast && responder.wants_reply()).then(|| self.release_at_break(responder)).flatten();
-        (lifetime.is_some() || release.is_some()).then_some(Bounds { lifetime, release })
-    }
-
-    /// The method's own answer would be withheld by then. The result never completes.
-    fn release_at_break(&self, responder: &mut Responder) -> Option<BoxFuture<'static>> {
-        let (host, gates) = (self.target.hosted()?.1.clone(), self.target.gates().clone());
-        let caller = responder.share();
-        Some(Box::pin(async move {
+    pub(crate) fn release_at_break(
+        &self,
+        lifetime: Option<&Lifetime>,
+        responder: &mut Responder,
+    ) -> Option<impl Future<Output = ()> + Send + use<>> {
+        let may_outlast = self.target.gates().needs_lease() && lifetime.is_none_or(|it| it.in_hand.is_some());
+        let host = self.target.hosted().filter(|_| may_outlast && responder.wants_reply())?.1.clone();
+        let (gates, caller) = (self.target.gates().clone(), responder.share());
+        Some(async move {
             loop {
                 let mut changes = Vec::from_iter(gates.tenures().map(|it| it.changed.listen()));
                 if gates.tenures().any(|it| it.is_ended()) {
@@ -101,28 +97,12 @@ impl Turn {
                 }
                 any(&mut changes).await;
             }
-            let why = host.when_closed(gates).await;
+            // Boxed, since it is large, and few calls get this far.
+            let why = Box::pin(host.when_closed(gates)).await;
             let caller = std::mem::take(&mut *caller.lock());
             caller.pass_on(Err(why.for_started()));
             pending().await
-        }))
-    }
-}
-
-pub(crate) struct Bounds {
-    lifetime: Option<Lifetime>,
-    release: Option<BoxFuture<'static>>,
-}
-
-impl Bounds {
-    pub async fn run(self, mut method: BoxFuture<'static>) {
-        if let Some(release) = self.release {
-            method = Box::pin(either(method, release));
-        }
-        match self.lifetime {
-            Some(lifetime) => lifetime.limit(method).await,
-            None => method.await,
-        }
+        })
     }
 }
 
