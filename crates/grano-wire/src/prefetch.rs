@@ -23,8 +23,14 @@ pub fn value<T>(value: &T) {
 /// Starts to load a value that is in an `Arc`, and the counts in front of it.
 #[inline]
 pub fn shared<T>(value: &T) {
+    shared_up_to(value, size_of::<T>());
+}
+
+/// The same for only its first `len` bytes.
+#[inline]
+pub fn shared_up_to<T>(value: &T, len: usize) {
     const COUNTS: usize = 2 * size_of::<usize>();
-    lines(std::ptr::from_ref(value).cast::<u8>().wrapping_sub(COUNTS), COUNTS + size_of::<T>());
+    lines(std::ptr::from_ref(value).cast::<u8>().wrapping_sub(COUNTS), COUNTS + len);
 }
 
 /// Starts to load `len` bytes, which need not be valid either.

@@ -84,6 +84,7 @@ impl<H: Host> Link<H> {
             self.host.prefetch_mailbox(&session.shared, session.peer);
         }
         called.iter().for_each(|row| self.host.prefetch_beyond(row.target()));
+        called.iter().for_each(|row| self.host.prefetch_behind_gates(row.target()));
         // Finding a state takes a lock, which would wait for the loads before it.
         let states: Few<_> = called.iter().filter_map(|row| H::state_of(row.target())).collect();
         states.into_iter().for_each(prefetch::line);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use grano_wire::prefetch;
 
-use crate::cap::{Cap, Kind, Object};
+use crate::cap::{Cap, Gated, Kind, Object};
 use crate::peer::Peer;
 use crate::vat::Common;
 
@@ -26,6 +26,14 @@ impl Common {
     }
 }
 
+impl Gated {
+    #[inline]
+    pub(crate) fn prefetch_parts(&self) {
+        prefetch::shared(&*self.object);
+        self.gates.prefetch();
+    }
+}
+
 impl Cap {
     /// What lies beyond that which [`Cap::prefetch`] has loaded.
     #[inline]
@@ -38,6 +46,7 @@ impl Cap {
             Kind::Object(object) => {
                 object.owner().into_iter().for_each(|host| host.vat.common.prefetch_turn(object))
             }
+            Kind::Gated(gated) => gated.prefetch_parts(),
             _ => {}
         }
     }

@@ -152,6 +152,7 @@ impl Cap {
         match &self.end().0 {
             Kind::Remote(remote) => prefetch::value(&*remote.session),
             Kind::Object(object) => prefetch::shared(&**object),
+            Kind::Gated(gated) => prefetch::shared(&**gated),
             _ => {}
         }
     }

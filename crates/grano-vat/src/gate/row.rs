@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
-use grano_wire::{Error, Time};
+use grano_wire::{Error, Time, prefetch};
 
 use super::model::{Gate, GateSpec, Gates, Row, next_serial};
 use crate::gate::Proof;
@@ -95,6 +95,23 @@ impl Row {
             self.quiet.store(true, SeqCst);
         }
         is_shut && self.quiet.load(SeqCst)
+    }
+}
+
+/// Hints for a message that will pass these gates.
+impl Gates {
+    /// The row's counts, and the fields that every message reads.
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        if let Some(row) = &self.0 {
+            prefetch::shared_up_to(&**row, std::mem::offset_of!(Row, lent));
+        }
+    }
+
+    /// Once the row has been loaded.
+    #[inline]
+    pub(crate) fn prefetch_tenure(&self) {
+        self.row().and_then(|row| row.tenure.as_deref()).into_iter().for_each(Tenure::prefetch);
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use event_listener::Event;
 use grano_proto::rules::Rule;
 use grano_proto::{LinkId, PeerId};
-use grano_wire::{Error, Result, Time};
+use grano_wire::{Error, Result, Time, prefetch};
 use parking_lot::Mutex;
 
 use crate::Peer;
@@ -103,6 +103,13 @@ impl Tenure {
     #[inline]
     pub(crate) fn whole(self: &Arc<Self>) -> &Arc<Tenure> {
         self.part_of.as_ref().map_or(self, |(whole, _)| whole)
+    }
+
+    /// The fields that every message through its gates reads.
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        prefetch::line(&self.until);
+        prefetch::line(&self.ended);
     }
 
     /// Whose part it is.
