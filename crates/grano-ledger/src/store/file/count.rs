@@ -10,6 +10,7 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::SeqCst},
+    thread,
 };
 
 use parking_lot::Mutex;
@@ -109,10 +110,21 @@ impl Count {
         let is_condemned = self.is_condemned.lock();
         overwrite(&self.beside, if *is_condemned { CONDEMNED } else { number })?;
         let witnesses = self.witnesses.lock();
-        let copies = || [&self.inside].into_iter().chain(witnesses.values());
-        copies().try_for_each(|file| overwrite(file, number))?;
+        [&self.inside].into_iter().chain(witnesses.values()).try_for_each(|file| overwrite(file, number))?;
         self.latest.store(number, SeqCst);
-        if is_kept { Ok(()) } else { copies().try_for_each(File::sync_data) }
+        if is_kept { Ok(()) } else { self.sync_with(&witnesses) }
+    }
+
+    /// Neither has to be first, so a write waits for both at once.
+    fn sync_with(&self, witnesses: &BTreeMap<PathBuf, File>) -> io::Result<()> {
+        let sync_witnesses = || witnesses.values().try_for_each(File::sync_data);
+        thread::scope(|scope| {
+            let helper = thread::Builder::new().name("ledger-witness".into());
+            let helper =
+                (!witnesses.is_empty()).then(|| helper.spawn_scoped(scope, sync_witnesses).ok()).flatten();
+            self.inside.sync_data()?;
+            helper.map_or_else(sync_witnesses, |it| it.join().expect("a sync does not panic"))
+        })
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
