@@ -25,8 +25,10 @@ type Append = AppendEntriesRequest<Types>;
 
 /// The longest that entries wait, and the time between two pieces of news about commits.
 const BATCH_TIME: Duration = ms(200);
-/// This much is worth a message of its own, so a busy group sends to both followers at once.
-const BATCH_BYTES: usize = 16 << 10;
+/// The most that is gathered meanwhile.
+const BATCH_BYTES: usize = 64 << 10;
+/// This much at once counts as a whole batch, so a group that is flat out sends to both followers alike.
+const BUSY_BYTES: usize = 16 << 10;
 
 /// One stream of requests on its way to one follower.
 pub(super) struct Feed<S> {
@@ -112,11 +114,12 @@ impl<S: Stream<Item = Append> + Unpin> Feed<S> {
         Some(request)
     }
 
-    /// Returns the size of the entries.
+    /// Returns what the entries count for in a batch.
     fn note(&mut self, entries: &[Entry]) -> usize {
         let is_write = |entry: &Entry| matches!(entry.payload, EntryPayload::Normal(Command::Write { .. }));
         self.pressing = entries.iter().rfind(|entry| !is_write(entry)).map(|it| it.log_id).or(self.pressing);
-        entries.iter().map(size_of_entry).sum()
+        let bytes = entries.iter().map(size_of_entry).sum();
+        if bytes < BUSY_BYTES { bytes } else { BATCH_BYTES }
     }
 
     fn is_routine(&self, group: &Group) -> bool {

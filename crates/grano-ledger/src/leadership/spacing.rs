@@ -16,7 +16,7 @@ pub(super) const WORTHWHILE_BYTES: usize = 64 << 10;
 /// The least time between two entries that are not full.
 const CLOSEST: Duration = ms(4);
 /// The same in the long run, for those that are not worthwhile.
-const STEADY: Duration = ms(16);
+const STEADY: Duration = ms(32);
 /// How far entries may get ahead of that pace.
 const SLACK: Duration = STEADY.saturating_mul(4);
 
@@ -31,9 +31,11 @@ impl Spacing {
         Self { latest: now, paced: now }
     }
 
-    pub(super) fn note_entry(&mut self, now: Instant) {
-        // One that left early for its size, or because all were committed, runs up no debt beyond the slack.
-        *self = Self { latest: now, paced: (self.paced + STEADY).clamp(now, now + SLACK) };
+    pub(super) fn note_entry(&mut self, now: Instant, bytes: usize) {
+        // A small write must not wait for the sake of others' large ones.
+        let debt = if bytes < WORTHWHILE_BYTES { STEADY } else { Duration::ZERO };
+        // One that left early because all were committed runs up none beyond the slack.
+        *self = Self { latest: now, paced: (self.paced + debt).clamp(now, now + SLACK) };
     }
 
     /// Times until which to wait, in turn, each unless so many bytes are queued.

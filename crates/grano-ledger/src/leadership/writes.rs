@@ -68,8 +68,8 @@ impl Leadership {
                     () = &mut election => break,
                     () = self.entry_is_due(waits), if open.len() < MOST_ENTRIES && bytes < MAX_WINDOW => {
                         latest += 1;
-                        spacing.note_entry(Instant::now());
                         let proposal = self.take_entry(latest);
+                        spacing.note_entry(Instant::now(), proposal.changes.len());
                         outcomes.push_back(propose(&proposal));
                         open.push_back(proposal);
                     }
