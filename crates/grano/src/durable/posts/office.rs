@@ -39,6 +39,8 @@ pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Where a term hears of new posts.
 #[derive(Default)]
 pub(in crate::durable) struct Office {
+    /// A grant has been [spared](super::spared) in this term. Until then no such record can be waiting to be written.
+    pub(super) has_spared: AtomicBool,
     news: Mutex<Vec<(Arc<Tenant>, News)>>,
     has_news: Notify,
 }

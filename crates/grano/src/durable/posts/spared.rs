@@ -5,6 +5,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use grano_ledger::Batch;
 use grano_vat::Result;
@@ -91,6 +92,7 @@ pub(in crate::durable) async fn spare(
                     batch.put(&key_of(grant), &records::to_bytes(&spared));
                 }
             }
+            term.posts.has_spared.fetch_or(!batch.is_empty(), SeqCst);
             term.write(batch)?
         };
         commit.await?;
@@ -110,7 +112,7 @@ pub(in crate::durable) fn note_revocation(
     let ends = match term.read::<Spared>(&key)? {
         Some(spared) => Some(&spared.sender) != deleted,
         // One may be queued.
-        None => has_record,
+        None => has_record && term.posts.has_spared.load(SeqCst),
     };
     if ends {
         batch.delete(&key);
