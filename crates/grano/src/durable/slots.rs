@@ -1,7 +1,7 @@
 //! A lock for each key, so that slow work on one name holds up no other.
 
 use std::collections::{BTreeMap, HashMap};
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
@@ -12,7 +12,10 @@ use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 const SWEEP_STEP: usize = 256;
 
 /// It is a tree, so that it never grows all at once, and a sweep can go on where it stopped.
-pub(super) struct Slots<K, V>(Mutex<BTreeMap<K, Arc<AsyncMutex<V>>>>);
+pub(super) struct Slots<K, V>(Mutex<BTreeMap<Hashed<K>, Arc<AsyncMutex<V>>>>);
+
+/// A key behind its hash, so that a search need not load the text of each key that it passes.
+type Hashed<K> = (u64, K);
 
 impl<K, V> Default for Slots<K, V> {
     fn default() -> Self {
@@ -20,16 +23,22 @@ impl<K, V> Default for Slots<K, V> {
     }
 }
 
-impl<K: Ord + Clone, V: Default> Slots<K, V> {
+impl<K: Ord + Hash + Clone, V: Default> Slots<K, V> {
     pub async fn lock(&self, key: K) -> OwnedMutexGuard<V> {
+        let key = (foldhash::fast::FixedState::default().hash_one(&key), key);
         let slot = self.0.lock().entry(key).or_default().clone();
         slot.lock_owned().await
     }
 
-    /// What `look` finds in the slots that nobody holds.
+    /// What `look` finds in the slots that nobody holds, in the order of their keys.
     pub fn peek<T>(&self, look: impl Fn(&V) -> Option<T>) -> Vec<(K, T)> {
         let slots = self.0.lock();
-        slots.iter().filter_map(|(key, slot)| Some((key.clone(), look(&*slot.try_lock().ok()?)?))).collect()
+        let found =
+            slots.iter().filter_map(|((_, key), slot)| Some((key.clone(), look(&*slot.try_lock().ok()?)?)));
+        let mut found = Vec::from_iter(found);
+        drop(slots);
+        found.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        found
     }
 
     /// Forgets the slots that nobody holds or waits for, and that `keep` rejects.
@@ -42,7 +51,11 @@ impl<K: Ord + Clone, V: Default> Slots<K, V> {
     }
 
     /// Returns the last key that it looked at, if there may be more.
-    fn sweep_after(&self, last: Option<K>, mut keep: impl FnMut(&mut V) -> bool) -> Option<K> {
+    fn sweep_after(
+        &self,
+        last: Option<Hashed<K>>,
+        mut keep: impl FnMut(&mut V) -> bool,
+    ) -> Option<Hashed<K>> {
         let (mut slots, start) = (self.0.lock(), last.map_or(Unbounded, Excluded));
         let end = slots.range((start.clone(), Unbounded)).nth(SWEEP_STEP - 1).map(|(key, _)| key.clone());
         let step = (start, end.clone().map_or(Unbounded, Included));

@@ -131,7 +131,8 @@ impl FromStr for Ticket {
     fn from_str(pasted: &str) -> Result<Self> {
         let invalid = |why: &str| Error::new(ErrorKind::Invalid, why.to_owned());
         // Terminals, mail and chat put all sorts of marks around a long word and inside it.
-        let mut text: String = pasted.chars().filter(|c| c.is_alphanumeric()).collect();
+        let mut text = pasted.to_owned();
+        text.retain(char::is_alphanumeric);
         text.make_ascii_lowercase();
         if text.is_empty() {
             return Err(invalid("the ticket is empty"));
