@@ -1,6 +1,8 @@
 //! Senders whose records change under them. When one is resumed from a snapshot of its memory, they go back while its
 //! term goes on. After a salvage, some are missing.
 
+use std::sync::atomic::Ordering::SeqCst;
+use std::task::Poll;
 use std::time::Duration;
 
 use grano_ledger::Batch;
@@ -373,6 +375,29 @@ async fn a_deleted_senders_post_ends_only_with_a_revoked_ancestor_and_leaves_no_
     network.heal();
     sleep(past_a_sweep).await;
     assert_eq!(receiver.taken().await?, [1, 3]);
+    assert!(rows(&carol, b"v").await?.is_empty());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_deletes_a_spared_record_that_is_still_queued() -> Result<()> {
+    let (network, folders) = (Network::new(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let ((hers, carol), (his, dave)) =
+        (start(&network, &folders[0]).await?, start(&network, &folders[1]).await?);
+    let (_receiver, guest) = (link(&carol, &dave).await?, network.peer().await);
+    let grant = carol.mint::<Till>("till").outright().await?;
+    guest.open::<Till>(grant.ticket()).pay_later(1).await?;
+    network.cut(&hers, &his);
+    sleep(2 * LATER).await;
+
+    let (tenant, sender) = (Tenant::of(&carol)?, crate::durable::records::ObjectName::new("Till", "till")?);
+    let term = tenant.serving().await?;
+    let mut sparing = std::pin::pin!(super::spared::spare(&tenant, &term, &sender));
+    let is_queued = std::future::poll_fn(|cx| match sparing.as_mut().poll(cx) {
+        Poll::Pending if !term.posts.has_spared.load(SeqCst) => Poll::Pending,
+        _ => Poll::Ready(term.posts.has_spared.load(SeqCst)),
+    });
+    assert!(is_queued.await && carol.revoke(grant.id()).await?);
     assert!(rows(&carol, b"v").await?.is_empty());
     Ok(())
 }
