@@ -8,6 +8,6 @@
 
 **Fix.** With no keepers, the witness is synced before a write is acknowledged.
 
-**Cost.** A third sync for each batch of writes, on nodes with no keepers. It has not been timed. Syncing only for writes that end an access would be cheaper, but the store does not know which those are.
+**Cost.** A third sync for each batch of writes, on nodes with no keepers. It [runs beside the second](../gates-and-tickets.md#the-fixes-costs). Syncing only for writes that end an access would be cheaper, but the store does not know which those are.
 
 **Test.** `with_no_keepers_a_write_counts_only_once_its_witness_is_synced`.
