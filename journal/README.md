@@ -78,6 +78,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A window of writes](ledger-window.md)
 - [What a lone write wakes](ledger-wake-ups.md)
 - [Where the time of tickets goes](cost-of-tickets.md)
+- [What gates and tickets cost](gates-and-tickets.md)
 - [A crash on the same boot counts as a clean stop](pledges.md)
 - [A home with no keepers begins a history at every start](starts-alone.md)
 - [A salvage is a restore](salvage-is-a-restore.md)

@@ -33,7 +33,7 @@ On the wire each is one call, except that an open with keepers is two round trip
 
 ## The changes
 
-Half again, on seed 72302, before and with all of them. Each is a percentage of its run's samples.
+Half again, on seed 72302, before and with all of them. The later build's command-line crate was less optimised. Each is a percentage of its run's samples.
 
 | Change | What was sampled | Before | After |
 |---|---|---|---|
@@ -51,7 +51,7 @@ The first version let large entries run up the pace's debt, and `a_small_write_t
 
 ## The fixes' costs
 
-**An async call through a ticket** ([4.1003](bugs/4.1003-plain-childs-call-waits-after-a-drain.md)). Its method was boxed twice and its watch once, the watch kept room for a wait that few calls reach, and its charge took a command.
+**An async call through a ticket** ([4.1003](bugs/4.1003-call-on-child-waited-after-a-drain.md)). Its method was boxed twice and its watch once, the watch kept room for a wait that few calls reach, and its charge took a command.
 The watch is now part of the task. Three small allocations are left: the shared responder, a listener and its list. A call is charged 250 bytes for it, and not 1,200. Before, those parts were about 3% of Bob in `micro share`.
 
 **The witness's sync** ([1.981](bugs/1.981-power-cut-blinds-witness.md)) now runs on another thread, beside the count's. A script made the same system calls 200 times, on a disk that builds were using.
@@ -83,7 +83,7 @@ That wins back most of the wait when the disk is slow, and nothing when a sync i
 - **`revocable` on 10 cores.** The gains above add up to about 4.5%, which would take the quiet host's 11.4 cores to 10.9. The whole job was not run with them. Half took 6.68 cores before and 6.19 after, in one pair on a busy machine, and both runs were valid.
   With no gate or ticket at all it takes two thirds as much, so the rest must come from the cost of a message, or from a store and a Raft of our own.
 - **`revocable-peak`** was not run here. Its worst seconds come with the dead node's return, and not from its gates.
-- **A share at twice Erlang's rate.** In `micro share` only Bob is full: Carol and Alice use half a core each. His profile is flat. Receiving is 24% of it, starting the method 25%, ending it 19%, sending 10%, sorting his backlog 6% and settling promises 5%.
+- **A share at twice Erlang's rate.** In `micro share` only Bob is full: Carol and Alice use half a core each. His profile, from before, is flat. Receiving is 24% of it, starting the method 25%, ending it 19%, sending 10%, sorting his backlog 6% and settling promises 5%.
   No function has over 4.4%. Through a ticket a share takes 81,900 instructions in this build, of which copying is 7,700, the tree's six hashes 5,200, and 38 allocations about 4,500.
   Three pairs made 79 to 94 thousand shares a second before, and 82 to 128 after. Erlang was not run.
 - Three pairs of `mint` made 18 to 19 thousand a second before and 19 to 24 after, and of `open` 29 to 39 and 28 to 32. Neither differs beyond the noise, and nor did 0954f76a's `mint`, `open` and `save` from 0.6.0's. Its `share` made 68 and 88 thousand, against 91 and 98.

@@ -10,4 +10,4 @@
 
 **Test.** `a_call_to_a_method_that_waits_is_answered_when_the_term_ends` in `crates/grano/tests/durable/following/cutting.rs`.
 
-**Cost.** Four small allocations for each async call to a plain object through a ticket.
+**Cost.** [Three small allocations](../gates-and-tickets.md#the-fixes-costs) for each async call to a plain object through a ticket.
