@@ -1,10 +1,12 @@
 //! Messages that are saved with their turn.
 
 mod alarms;
+mod deputies;
 mod faults;
 mod guests;
 mod kills;
 mod letters;
+mod listeners;
 mod repeats;
 
 use std::rc::Rc;
