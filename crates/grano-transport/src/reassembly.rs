@@ -38,35 +38,50 @@ impl Drop for Reassembly {
 #[derive(Default)]
 struct Partial {
     version: u64,
-    /// By offset. Only the one at zero takes in those after it, so that no order of arrival copies a byte often.
-    parts: BTreeMap<usize, Vec<u8>>,
+    /// From its first byte to its first gap.
+    head: Vec<u8>,
+    /// The parts beyond that, by offset. None takes in another, so that no order of arrival copies a byte often.
+    later: BTreeMap<usize, Vec<u8>>,
+    later_bytes: usize,
     length: Option<usize>,
-    bytes: usize,
+}
+
+/// Appends those of `bytes` that `part` lacks, which begin `offset` into it.
+fn extend(part: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    part.extend_from_slice(bytes.get(part.len() - offset..).unwrap_or_default());
 }
 
 impl Partial {
     fn insert(&mut self, offset: usize, bytes: &[u8]) {
-        let before =
-            self.parts.range(..=offset).next_back().filter(|(start, part)| *start + part.len() >= offset);
-        let start = before.map_or(offset, |(start, _)| *start);
-        let mut part = self.take(start).unwrap_or_default();
-        part.extend_from_slice(bytes.get(start + part.len() - offset..).unwrap_or_default());
-        while start == 0
-            && let Some((&next, _)) = self.parts.range(..=part.len()).next()
-        {
-            let later = self.take(next).expect("just found");
-            part.extend_from_slice(later.get(part.len() - next..).unwrap_or_default());
+        if offset > self.head.len() {
+            return self.insert_later(offset, bytes);
+        } else if self.head.is_empty() {
+            // Most batches in pieces have two.
+            self.head.reserve_exact(2 * bytes.len());
         }
-        self.bytes += part.len() + PART_COST;
-        self.parts.insert(start, part);
+        extend(&mut self.head, offset, bytes);
+        while let Some(next) = self.later.first_entry().filter(|next| *next.key() <= self.head.len()) {
+            let (offset, part) = next.remove_entry();
+            self.later_bytes -= part.len() + PART_COST;
+            extend(&mut self.head, offset, &part);
+        }
     }
 
-    fn take(&mut self, start: usize) -> Option<Vec<u8>> {
-        self.parts.remove(&start).inspect(|part| self.bytes -= part.len() + PART_COST)
+    fn insert_later(&mut self, offset: usize, bytes: &[u8]) {
+        let before =
+            self.later.range(..=offset).next_back().filter(|(start, part)| *start + part.len() >= offset);
+        let (start, cost) = before.map_or((offset, 0), |(start, part)| (*start, part.len() + PART_COST));
+        let part = self.later.entry(start).or_default();
+        extend(part, offset - start, bytes);
+        self.later_bytes += part.len() + PART_COST - cost;
+    }
+
+    fn bytes(&self) -> usize {
+        self.head.len() + PART_COST + self.later_bytes
     }
 
     fn whole(&self) -> Option<&[u8]> {
-        self.parts.get(&0)?.get(..self.length?)
+        self.head.get(..self.length?)
     }
 }
 
@@ -78,7 +93,7 @@ impl Reassembly {
     /// Gives the link the batch if this piece completes it. Returns false if the piece must come again.
     pub fn add(&mut self, link: &mut impl Link, place: Place, bytes: &[u8]) -> bool {
         let (Place { batch, version, is_last, .. }, offset) = (place, place.offset as usize);
-        let known = self.batches.get(&batch).map(|partial| partial.bytes);
+        let known = self.batches.get(&batch).map(Partial::bytes);
         if known.is_none() && link.has(batch) {
             return true;
         } else if offset + bytes.len() > MAX_BATCH || !self.has_room(link, batch, known.unwrap_or(0)) {
@@ -91,10 +106,9 @@ impl Reassembly {
         partial.insert(offset, bytes);
         partial.length = partial.length.or(is_last.then_some(offset + bytes.len()));
         let is_taken = partial.whole().map(|whole| link.take(batch, whole));
-        let bytes = partial.bytes;
-        self.recount(known.unwrap_or(0), bytes);
+        let bytes = partial.bytes();
+        self.recount(known.unwrap_or(0), if is_taken == Some(true) { 0 } else { bytes });
         if is_taken == Some(true) {
-            self.recount(bytes, 0);
             self.batches.remove(&batch);
         }
         is_taken != Some(false)
@@ -103,7 +117,7 @@ impl Reassembly {
     /// The first batch that has come in part, and how many bytes from its start. Zeros if there is none.
     pub fn oldest(&self) -> (u64, usize) {
         let first = self.batches.first_key_value();
-        first.map_or((0, 0), |(batch, partial)| (*batch, partial.parts.get(&0).map_or(0, Vec::len)))
+        first.map_or((0, 0), |(batch, partial)| (*batch, partial.head.len()))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -125,7 +139,7 @@ impl Reassembly {
     /// Drops the batches that have come by another connection.
     pub fn tidy(&mut self, link: &impl Link) {
         while let Some(first) = self.batches.first_entry().filter(|first| link.has(*first.key())) {
-            let bytes = first.remove().bytes;
+            let bytes = first.remove().bytes();
             self.recount(bytes, 0);
         }
     }

@@ -149,7 +149,7 @@ impl<H: Host> Link<H> {
     }
 
     /// A one-way message has come. If its export is dead, the sender is told as a watcher would be.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn tell_if_dead(&mut self, export: ExportId, target: &H::Cap) {
         if self.host.has_dead_gates(target) {
             self.on_watch(export);

@@ -96,6 +96,7 @@ impl Cap {
     pub(crate) fn end(&self) -> &Cap {
         match &self.0 {
             Kind::Object(_) => self,
+            Kind::Gated(gated) if gated.following().is_none() => self,
             Kind::Remote(remote) if !remote.follows() => self,
             _ => self.find_end(),
         }
@@ -350,8 +351,8 @@ impl Cap {
     pub fn gates(&self) -> &Gates {
         match &self.0 {
             Kind::Gated(gated) => &gated.gates,
-            Kind::Promise(_) | Kind::Wrapped(_) | Kind::Remote(_) => self.local_end().1,
-            Kind::Object(_) | Kind::Broken(_) => Gates::NONE,
+            Kind::Object(_) => Gates::NONE,
+            _ => self.local_end().1,
         }
     }
 
@@ -360,12 +361,12 @@ impl Cap {
         match &self.0 {
             Kind::Object(object) => Some(object),
             Kind::Gated(gated) => Some(&gated.object),
-            Kind::Promise(_) | Kind::Wrapped(_) | Kind::Remote(_) => self.local_end().0,
-            Kind::Broken(_) => None,
+            _ => self.local_end().0,
         }
     }
 
-    /// A turn asks for these dozens of times, and its target is never a promise or guarded.
+    /// A turn asks for these dozens of times, and its target is never a promise or guarded. One more arm in either
+    /// would make it a jump through a table, which a processor with cold caches gets wrong.
     #[cold]
     #[inline(never)]
     fn local_end(&self) -> (Option<&Arc<Object>>, &Gates) {

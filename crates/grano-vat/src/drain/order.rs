@@ -110,7 +110,7 @@ impl Tables {
     }
 
     /// The number of a message that is about to be queued, unless the worker that read it has given it one.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn number(&mut self, peer: PeerId, delivery: &Delivery) -> u64 {
         let given = Some(delivery.number).filter(|&it| it > 0).or_else(|| self.number_in_drain());
         let (number, intake) = (given.unwrap_or(self.posted + 1), self.intake(&delivery.target));

@@ -170,7 +170,7 @@ impl Vat {
             (delivery, permit),
             #[inline(always)]
             |state, context, call, underway| {
-                self.start_turn(state, peer, context, call, (&mut Some(entered), &mut Some(underway)));
+                self.start_turn(state, peer, context, call, (&mut Some(entered), underway));
             },
         );
         state.host.time_turn(peer, object, arrived, began);
@@ -185,7 +185,7 @@ impl Vat {
         peer: PeerId,
         context: &mut Option<Context>,
         call: &mut Option<Call>,
-        (entered, underway): (&mut Option<Entered>, &mut Option<Underway>),
+        (entered, underway): (&mut Option<Entered>, &mut Underway),
     ) {
         let now = state.host.last_seen;
         state.host.started += 1;
@@ -194,18 +194,21 @@ impl Vat {
         tenant.starting += 1;
         tenant.mailbox.delivered += 1;
         tenant.throttle.iter().for_each(|throttle| throttle.count(now));
-        let (target, start) = self.as_job(
+        let target = self.as_job(
             state,
             peer,
             #[inline(always)]
             || {
-                let target = underway.as_mut().expect("it has been opened").start(context, call);
+                let target = underway.start(context, call);
                 drop(entered.take());
-                (target, underway.take().and_then(Underway::end))
+                underway.end_if_local();
+                target
             },
         );
         state.host.finish(peer, now, Some(target));
-        start.into_iter().for_each(|start| state.end_start(start));
+        if let Underway::Remote(start) = underway {
+            state.end_start(*start);
+        }
     }
 
     #[inline(never)]

@@ -96,23 +96,40 @@ pub(crate) fn next_check(state: &mut State) -> Option<Job> {
     state.has_checks().then(|| take(state))
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn next_urgent_job(state: &mut State, now: Time) -> Option<Job> {
     next_check(state).or_else(|| next_tenant_job::<URGENT>(state, now))
 }
 
 /// Hand-offs go first, but every kind of work gets its share of the steps.
-#[inline]
+#[inline(always)]
 pub(crate) fn next_job(state: &mut State, now: Time) -> Option<Job> {
     state.host.step += 1;
     let step = state.host.step;
+    // On a slow machine one is due every time, so it takes a step from the kind that has two.
+    if step % 4 == 1 && is_slow_job_due(state, now) {
+        return next_slow_job(state, now);
+    }
+    let tables = &state.host;
+    let has_others = !tables.effects.is_empty()
+        || !tables.runnable[URGENT].is_empty()
+        || !tables.runnable[FREEING].is_empty();
+    if !has_others
+        && !state.has_checks()
+        && let Some(job) = next_tenant_job::<ALL>(state, now)
+    {
+        return Some(job);
+    }
+    next_of_any_kind(state, now)
+}
+
+#[inline(never)]
+fn next_of_any_kind(state: &mut State, now: Time) -> Option<Job> {
     let effects = |state: &mut State| (!state.host.effects.is_empty()).then_some(Job::Effects);
     let tenants = |state: &mut State| next_tenant_job::<ALL>(state, now);
     let urgent = |state: &mut State| next_urgent_job(state, now);
-    let job = match step % 4 {
+    let job = match state.host.step % 4 {
         0 => effects(state).or_else(|| tenants(state)).or_else(|| urgent(state)),
-        // On a slow machine one is due every time, so it takes a step from the kind that has two.
-        1 if is_slow_job_due(state, now) => next_slow_job(state, now),
         2 => tenants(state).or_else(|| urgent(state)).or_else(|| effects(state)),
         3 if !state.host.runnable[FREEING].is_empty() => next_tenant_job::<FREEING>(state, now)
             .or_else(|| urgent(state))

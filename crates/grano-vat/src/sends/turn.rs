@@ -1,6 +1,7 @@
 //! A one-way message has started when its turn ends, unless the turn has refused it or forwarded it.
 
 use std::cell::Cell;
+use std::mem::ManuallyDrop;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -18,20 +19,25 @@ pub(crate) enum OneWay {
 }
 
 thread_local! {
-    /// The one whose turn this thread is starting.
-    static STARTING: Cell<Option<OneWay>> = const { Cell::new(None) };
+    /// The one whose turn this thread is starting. No thread ends in a turn, so it needs no destructor.
+    static STARTING: ManuallyDrop<Cell<Option<OneWay>>> = const { ManuallyDrop::new(Cell::new(None)) };
+}
+
+#[inline(always)]
+fn replace_starting(message: Option<OneWay>) -> Option<OneWay> {
+    STARTING.with(|starting| starting.replace(message))
 }
 
 /// Returns what [`end_turn`] puts back, since a simulation runs one turn inside another.
 #[inline(always)]
 pub(crate) fn begin_turn(message: OneWay) -> Option<OneWay> {
-    STARTING.replace(Some(message))
+    replace_starting(Some(message))
 }
 
 /// Returns whether it has started. Another node is told that by the endpoint.
 #[inline(always)]
 pub(crate) fn end_turn(outer: Option<OneWay>) -> bool {
-    match STARTING.replace(outer) {
+    match replace_starting(outer) {
         Some(OneWay::Local(counted)) => counted.clear(),
         Some(OneWay::Remote(_)) => {}
         None => return false,
@@ -118,12 +124,12 @@ impl Turn {
     /// Present if its message is one-way, and its end is no longer to show that this has started.
     pub(crate) fn take_undecided(&self) -> Option<Undecided> {
         (!self.tally.came.wants_reply && !self.tally.is_late.load(Relaxed)).then_some(())?;
-        let sender = match (STARTING.take()?, &self.origin) {
+        let sender = match (replace_starting(None)?, &self.origin) {
             (OneWay::Local(counted), _) => Sender::Local(counted),
             (OneWay::Remote(number), Origin::Remote(session, ..)) => Sender::Remote(session.clone(), number),
             // This turn is inside another, and its own sender keeps no count.
             (outer, _) => {
-                STARTING.set(Some(outer));
+                replace_starting(Some(outer));
                 return None;
             }
         };

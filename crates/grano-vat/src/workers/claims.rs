@@ -10,8 +10,8 @@
 //! large table keeps that rare. A node that has only ever had one worker has no use for it, and keeps to a small one.
 
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use grano_proto::WorkerId;
 use grano_proto::rules::Rule;
@@ -32,6 +32,8 @@ pub(crate) struct Claims {
     first: Rows,
     /// It takes over each row of the first, for good, once that is free.
     later: OnceLock<Rows>,
+    /// How many rows of the first have yet to be free since then. Reading one would be a cache miss for each claim.
+    lingering: AtomicUsize,
 }
 
 fn holder(row: u32) -> Option<WorkerId> {
@@ -63,18 +65,30 @@ impl Claims {
         Claims {
             first: Rows::new(if max_workers > 1 { FIRST_ROWS } else { LONE_ROWS }),
             later: OnceLock::new(),
+            lingering: 0.into(),
         }
     }
 
     /// Call it under every worker's lock, as another joins.
     pub fn spread(&self) {
-        self.later.get_or_init(|| Rows::new(LATER_ROWS));
+        self.later.get_or_init(|| {
+            self.lingering.store(self.first.0.iter().filter(|row| row.load(Relaxed) >= ONE).count(), Relaxed);
+            Rows::new(LATER_ROWS)
+        });
+    }
+
+    /// The object's row in the first table, unless the later one has taken that over.
+    #[inline]
+    fn lingering_row(&self, object: ObjectId) -> Option<&AtomicU32> {
+        Some(self.first.of(object)).filter(|row| self.lingering.load(Acquire) > 0 && row.load(Acquire) >= ONE)
     }
 
     #[inline]
     fn row(&self, object: ObjectId) -> &AtomicU32 {
-        let first = self.first.of(object);
-        self.later.get().filter(|_| first.load(Acquire) < ONE).map_or(first, |later| later.of(object))
+        match self.later.get() {
+            None => self.first.of(object),
+            Some(later) => self.lingering_row(object).unwrap_or(later.of(object)),
+        }
     }
 
     #[inline]
@@ -86,13 +100,14 @@ impl Claims {
     #[inline(always)]
     pub fn take(&self, object: ObjectId, preferred: WorkerId) -> WorkerId {
         let add = |row: u32| Some(if row < ONE { ONE + u32::from(preferred.0) } else { row.strict_add(ONE) });
-        let first = self.first.of(object);
         let before = match self.later.get() {
-            None => change_alone(first, |row| add(row).unwrap_or(row)),
+            None => change_alone(self.first.of(object), |row| add(row).unwrap_or(row)),
             Some(later) => {
-                let (Ok(before) | Err(before)) = first
-                    .fetch_update(AcqRel, Acquire, |row| add(row).filter(|_| row >= ONE))
-                    .or_else(|_| later.of(object).fetch_update(AcqRel, Acquire, add));
+                let join = |row| add(row).filter(|_| row >= ONE);
+                let (Ok(before) | Err(before)) = self
+                    .lingering_row(object)
+                    .and_then(|first| first.fetch_update(AcqRel, Acquire, join).ok())
+                    .map_or_else(|| later.of(object).fetch_update(AcqRel, Acquire, add), Ok);
                 before
             }
         };
@@ -104,7 +119,12 @@ impl Claims {
     pub fn release(&self, object: ObjectId) {
         let before = match self.later.get() {
             None => change_alone(self.first.of(object), |row| row - ONE),
-            Some(_) => self.row(object).fetch_sub(ONE, Release),
+            Some(_) if let Some(first) = self.lingering_row(object) => {
+                let before = first.fetch_sub(ONE, AcqRel);
+                self.lingering.fetch_sub(usize::from(before < 2 * ONE), Release);
+                before
+            }
+            Some(later) => later.of(object).fetch_sub(ONE, Release),
         };
         debug_assert!(before >= ONE, "a claim is released once");
     }
@@ -134,6 +154,7 @@ mod tests {
         claims.release(object(0));
         assert_eq!(claims.holder(object(0)), Some(first));
         claims.release(object(0));
+        assert_eq!(claims.lingering.load(Relaxed), 0);
         assert_eq!([second, first].map(|it| claims.take(object(0), it)), [second; 2]);
     }
 
