@@ -1,6 +1,8 @@
 //! The open-loop generator. The Poisson processes of a node's peers are merged into one for each
 //! kind of arrival, which gives the same arrivals for far less work.
 
+use std::collections::VecDeque;
+
 use fastrand::Rng;
 use futures_util::future::try_join_all;
 
@@ -9,7 +11,7 @@ use super::tenant::Tenant;
 use super::{Run, exponential};
 use crate::check::Count;
 use crate::clock::{MILLISECOND, NEVER, Nanos, SECOND, from_seconds};
-use crate::workload::{Burst, Weighted, Workload};
+use crate::workload::{Burst, MessageRow, Weighted, Workload};
 
 /// A generator lets the node's other work run after this many arrivals. A far longer job would count as a slow
 /// method, and get a thread that contends with its worker's.
@@ -119,16 +121,66 @@ impl Timetable {
         }))
     }
 
-    fn next_due(&self) -> Nanos {
-        self.0.iter().map(|stream| stream.due).fold(NEVER, Nanos::min)
-    }
-
     fn pop_due(&mut self, now: Nanos) -> Option<Arrival> {
         let stream = self.0.iter_mut().min_by_key(|stream| stream.due).filter(|stream| stream.due <= now)?;
         let arrival =
             Arrival { source: stream.source, due: stream.due, random: stream.process.random.fork() };
         stream.due = stream.process.next();
         Some(arrival)
+    }
+}
+
+/// An arrival with its first draws made, so that its place can be loaded before it is due.
+struct Drawn {
+    arrival: Arrival,
+    /// Absent for a probe.
+    tenant: Option<&'static Tenant>,
+    /// Present for a train.
+    row: Option<&'static MessageRow>,
+    hot: Option<usize>,
+    /// The first that it is likely to try.
+    place: Option<usize>,
+}
+
+/// A generator's next arrivals. Picking one of millions of places is three cache misses, each of which needs the last.
+struct Lane {
+    timetable: Timetable,
+    next: VecDeque<Drawn>,
+}
+
+impl Lane {
+    fn new(issuer: &Issuer, timetable: Timetable) -> Self {
+        let mut lane = Self { timetable, next: VecDeque::new() };
+        (0..3).for_each(|_| lane.draw(issuer));
+        lane
+    }
+
+    fn next_due(&self) -> Nanos {
+        self.next.front().map_or(NEVER, |it| it.arrival.due)
+    }
+
+    fn pop_due(&mut self, issuer: &Issuer, now: Nanos) -> Option<Drawn> {
+        let drawn = self.next.pop_front_if(|it| it.arrival.due <= now)?;
+        self.draw(issuer);
+        Some(drawn)
+    }
+
+    /// Adds one, and takes each a step further.
+    fn draw(&mut self, issuer: &Issuer) {
+        self.next.extend(self.timetable.pop_due(NEVER - 1).map(|arrival| issuer.draw(arrival)));
+        for (step, drawn) in self.next.iter_mut().rev().enumerate() {
+            let Some(Tenant { places, .. }) = drawn.tenant else { continue };
+            if step == 0 {
+                places.prefetch();
+            } else if step == 1 {
+                let range = if drawn.row.is_some() { places.to_call() } else { places.to_share() };
+                let ordinary = || (!range.is_empty()).then(|| drawn.arrival.random.clone().usize(range));
+                drawn.place = drawn.hot.or_else(ordinary);
+                drawn.place.inspect(|&place| places.prefetch_lock(place));
+            } else {
+                drawn.place.inspect(|&place| places.prefetch_place(place));
+            }
+        }
     }
 }
 
@@ -182,40 +234,41 @@ impl Run {
 }
 
 impl Issuer {
-    async fn follow(&'static self, mut timetable: Timetable) {
-        let (run, end) = (self.run, self.run.plan.load_end());
+    async fn follow(&'static self, timetable: Timetable) {
+        let (run, end, mut lane) = (self.run, self.run.plan.load_end(), Lane::new(self, timetable));
         loop {
             let now = run.now();
-            self.issue_batch(now, || timetable.pop_due(now));
-            if timetable.next_due() < now - LATE && run.rig.impatient_batch.is_none() {
-                self.catch_up(now, &mut timetable).await;
-            } else if timetable.next_due() <= now {
+            self.issue_batch(now, || lane.pop_due(self, now));
+            if lane.next_due() < now - LATE && run.rig.impatient_batch.is_none() {
+                self.catch_up(now, &mut lane).await;
+            } else if lane.next_due() <= now {
                 futures_lite::future::yield_now().await;
             } else if now >= end {
                 return;
             } else {
-                run.sleep_until(timetable.next_due().min(end)).await;
+                run.sleep_until(lane.next_due().min(end)).await;
             }
         }
     }
 
     /// A generator stands for many tenants, so on a full node it needs more turns than one of them gets.
-    async fn catch_up(&'static self, now: Nanos, timetable: &mut Timetable) {
+    async fn catch_up(&'static self, now: Nanos, lane: &mut Lane) {
         let tasks = self.helpers.members.iter().map_while(|helper| {
-            let mut batch = Vec::from_iter((0..BATCH).map_while(|_| timetable.pop_due(now))).into_iter();
+            let mut batch = Vec::from_iter((0..BATCH).map_while(|_| lane.pop_due(self, now))).into_iter();
             (batch.len() > 0)
                 .then(|| helper.spawn(async move { self.issue_batch(self.run.now(), || batch.next()) }))
         });
         self.run.must("generating the load", try_join_all(tasks).await);
     }
 
-    fn issue_batch(&self, now: Nanos, mut next: impl FnMut() -> Option<Arrival>) {
+    fn issue_batch(&self, now: Nanos, mut next: impl FnMut() -> Option<Drawn>) {
         let (run, schedule) = (self.run, &self.run.plan.schedule);
         let (mut scheduled, mut issued, mut idle, mut down) = (0, 0, 0, 0);
         let mut oldest = if now > run.plan.load_end() + GRACE { NEVER } else { run.oldest_worth_issuing() };
         while issued + idle < run.rig.impatient_batch.unwrap_or(BATCH)
-            && let Some(Arrival { source, due, mut random }) = next()
+            && let Some(drawn) = next()
         {
+            let due = drawn.arrival.due;
             if due < self.running_since || schedule.is_stopped(run.index, due) {
                 down += u64::from(schedule.life(run.index, due) == run.life);
                 continue;
@@ -224,7 +277,7 @@ impl Issuer {
             if due < oldest {
                 continue;
             }
-            match self.issue(source, due, &mut random) {
+            match self.issue(drawn) {
                 true => issued += 1,
                 false => idle += 1,
             }
@@ -241,26 +294,27 @@ impl Issuer {
         }
     }
 
-    fn issue(&self, source: Source, due: Nanos, random: &mut Rng) -> bool {
-        let (run, workload) = (self.run, &self.run.plan.workload);
-        let tenant = |random: &mut Rng| self.tenants[self.by_weight.draw(random)];
-        let hot = |random: &mut Rng| {
-            let is_hot = workload.hot_objects.count > 0 && random.f64() < workload.hot_objects.prob;
-            is_hot.then(|| self.hot_objects.draw(random))
-        };
+    fn draw(&self, mut arrival: Arrival) -> Drawn {
+        let (workload, Arrival { source, random, .. }) = (&self.run.plan.workload, &mut arrival);
+        let tenant = (*source != Source::Probe).then(|| self.tenants[self.by_weight.draw(random)]);
+        let row = (*source == Source::Train).then(|| &workload.msg_mix[self.rows.draw(random)]);
+        let is_hot = matches!(source, Source::Share | Source::Train)
+            && workload.hot_objects.count > 0
+            && random.f64() < workload.hot_objects.prob;
+        let hot = is_hot.then(|| self.hot_objects.draw(random));
+        Drawn { arrival, tenant, row, hot, place: None }
+    }
+
+    fn issue(&self, Drawn { arrival, tenant, row, hot, .. }: Drawn) -> bool {
+        let (run, Arrival { source, due, mut random }) = (self.run, arrival);
+        let (tenant, random) = (|| tenant.expect("it has been drawn"), &mut random);
         match source {
-            Source::Share => run.root_share(tenant(random), hot(random), due, random),
-            Source::Train => run.send_train(
-                tenant(random),
-                &workload.msg_mix[self.rows.draw(random)],
-                hot(random),
-                due,
-                random,
-            ),
-            Source::Reexport => run.reexport(tenant(random), due),
-            Source::Mint => run.mint(tenant(random), due),
-            Source::Enliven => run.enliven(tenant(random), due),
-            Source::Revoke => run.revoke(tenant(random), due),
+            Source::Share => run.root_share(tenant(), hot, due, random),
+            Source::Train => run.send_train(tenant(), row.expect("it has been drawn"), hot, due, random),
+            Source::Reexport => run.reexport(tenant(), due),
+            Source::Mint => run.mint(tenant(), due),
+            Source::Enliven => run.enliven(tenant(), due),
+            Source::Revoke => run.revoke(tenant(), due),
             Source::Probe => run.probe(&self.hosts, random),
         }
     }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crossbeam_utils::CachePadded;
 use fastrand::Rng;
+use grano_vat::wire::prefetch;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 const PLACES_PER_LOCK: usize = 1024;
@@ -79,14 +80,40 @@ impl<T> Places<T> {
     }
 
     pub fn pick_slot(&self, random: &mut Rng) -> Option<Place<'_, T>> {
-        let range = if self.counts.filled_slots.load(Relaxed) > 0 { self.slots.clone() } else { 0..0 };
-        pick(random, range, |number| self.filled(number))
+        pick(random, self.to_share(), |number| self.filled(number))
     }
 
     /// A filled slot or a received reference.
     pub fn pick_target(&self, random: &mut Rng) -> Option<Place<'_, T>> {
+        pick(random, self.to_call(), |number| self.filled(number))
+    }
+
+    /// The places among which each of those picks.
+    pub fn to_share(&self) -> Range<usize> {
+        if self.counts.filled_slots.load(Relaxed) > 0 { self.slots.clone() } else { 0..0 }
+    }
+
+    pub fn to_call(&self) -> Range<usize> {
         let has_any = self.counts.filled_slots.load(Relaxed) + self.counts.received.load(Relaxed) > 0;
-        pick(random, if has_any { self.slots.start..self.len() } else { 0..0 }, |number| self.filled(number))
+        if has_any { self.slots.start..self.len() } else { 0..0 }
+    }
+
+    /// Hints that a place will be picked. Each of these three reads what the one before has loaded.
+    pub fn prefetch(&self) {
+        prefetch::line(&self.stripes);
+        prefetch::line(&self.slots);
+        prefetch::line(&self.counts);
+    }
+
+    pub fn prefetch_lock(&self, number: usize) {
+        prefetch::line(&self.stripes[number % self.stripes.len()]);
+    }
+
+    pub fn prefetch_place(&self, number: usize) {
+        let count = self.stripes.len();
+        if let Some(mut stripe) = self.stripes[number % count].try_lock() {
+            prefetch::value(stripe.at(number / count));
+        }
     }
 }
 
