@@ -7,12 +7,13 @@ use grano_proto::Follower;
 use grano_wire::{ObjectId, PublicKey, Result};
 
 use super::Parked;
-use crate::cap::object::{FACET, FORWARDS};
+use crate::cap::object::FACET;
 use crate::cap::{Cap, Kind};
 use crate::gate::tenure::Tenure;
 use crate::gate::{Gate, GateSpec, Gates};
 use crate::membrane::restore::{Past, Place};
 use crate::peer::Peer;
+use crate::turn::Caller;
 
 /// The keepsake of an object that its key brings back at any home, with its lasting name.
 #[derive(Clone)]
@@ -103,8 +104,7 @@ impl Cap {
     #[inline]
     pub(crate) fn lasting_name(&self) -> Option<ObjectId> {
         self.follows_as().filter(|_| {
-            let forwards = self.object().is_some_and(|it| it.has(FORWARDS));
-            !forwards
+            !self.has_dropped_out()
                 && self.gates().needs_lease()
                 && self.gates().fit_a_pass()
                 && self.past().fits_a_pass()
@@ -229,7 +229,7 @@ impl Holders {
             let hers =
                 self.neighbours.split_off(self.neighbours.partition_point(|it| it.holder.id < holder.id));
             holder.follow_move(
-                self.host.key,
+                Caller { node: self.host.vat.key(), peer: self.host.key },
                 address,
                 hers.into_iter().filter_map(Parked::into_lane).collect(),
             );
