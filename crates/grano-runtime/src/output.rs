@@ -21,6 +21,12 @@ use grano_vat::{Time, Urgency};
 
 /// How often a busy node wakes to read, run and send. A share waits for up to four of these.
 pub const BUSY_TICK: Duration = Duration::from_micros(400);
+/// Or this often, if over a third of its output is for paths with at least that round trip. Those set its slowest
+/// shares, and a tick costs as much as several messages. See `journal/a-tick-for-long-paths.md`.
+const FAR_TICK: Duration = Duration::from_micros(700);
+const FAR: Duration = Duration::from_millis(10);
+/// That part is an average over about this many offers.
+const FAR_SPAN: f32 = 256.;
 /// Ordinary output on a busy node leaves two ticks after the link's first frame, unless a hand-off takes it along.
 /// Turns differ in length, so this falls between two ticks.
 const BUSY_WAIT: Duration = Duration::from_micros(600);
@@ -49,6 +55,8 @@ pub struct OutputRule<Link> {
     ordinary: BinaryHeap<Reverse<(Time, u64, Link)>>,
     /// Keeps links that are due at one time in the order of their offers.
     offers: u64,
+    /// The part of the latest offers that were for [`FAR`] paths.
+    far_part: f32,
     /// See [`Stride::gap`](crate::stride::Stride::gap), and the latest time that it has been told.
     gap: Duration,
     now: Time,
@@ -94,7 +102,7 @@ impl<Link: Ord> Default for OutputRule<Link> {
 impl<Link: Ord> OutputRule<Link> {
     pub(crate) fn sharing(overlaps: Arc<Overlaps>) -> Self {
         let (links, urgent, ordinary) = Default::default();
-        Self { links, urgent, ordinary, offers: 0, gap: Duration::ZERO, now: Time(0), overlaps }
+        Self { links, urgent, ordinary, offers: 0, far_part: 0., gap: Duration::ZERO, now: Time(0), overlaps }
     }
 }
 
@@ -134,6 +142,7 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         if !hold.is_zero() && state.last_offer.is_some_and(|last| last < emptied) {
             state.leave_by = None;
         }
+        self.far_part += (f32::from(round_trip >= FAR) - self.far_part) / FAR_SPAN;
         let overlaps = state.is_unanswered && urgency > Urgency::Upkeep;
         if overlaps && state.last_overlap.is_none_or(|last| now >= last + LINK_OVERLAP_GAP) {
             state.last_overlap = Some(now);
@@ -205,7 +214,12 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         self.ordinary.peek().map(|Reverse((time, ..))| *time)
     }
 
-    /// Whether the node should wake every `BUSY_TICK`, and not for each packet.
+    /// How often a busy node should wake, unless its stride is longer.
+    pub(crate) fn tick(&self) -> Duration {
+        if self.far_part > 1. / 3. { FAR_TICK } else { BUSY_TICK }
+    }
+
+    /// Whether the node should wake on its tick, and not for each packet.
     pub fn is_busy(&self, now: Time) -> bool {
         self.overlaps.are_frequent(now)
     }
@@ -301,6 +315,18 @@ mod tests {
             let [fewest, most] = [wait + 30 * STEP, wait].map(|gap| 30.0 * TICK.div_duration_f64(gap));
             assert!((fewest - 30.0..=most + 30.0).contains(&(node.stream(30) as f64)));
             assert!(node.calls_leave_at_once(100..101, 9));
+        }
+    }
+
+    #[test]
+    fn the_tick_is_longer_only_while_much_of_the_output_goes_far() {
+        let mut node = Model::default();
+        for (far_links, tick) in [(0, BUSY_TICK), (8, FAR_TICK), (2, BUSY_TICK)] {
+            for link in (0..12).cycle().take(2000) {
+                node.path.round_trip = Duration::from_millis(if link < far_links { 20 } else { 2 });
+                node.step(link, Urgency::Urgent);
+            }
+            assert_eq!(node.rule.tick(), tick);
         }
     }
 

@@ -29,8 +29,9 @@ use crate::secret::{Secret, Versions};
 use crate::socket::Train;
 use crate::stall::Stall;
 
-/// How long parity waits for more datagrams to cover: after a hand-off's, and after any other.
-const URGENT_PARITY_DELAY: Duration = Duration::from_millis(1);
+/// How long parity waits for more datagrams to cover: after a hand-off's, and after any other. The first ends by the
+/// next tick of a busy node on long paths.
+const URGENT_PARITY_DELAY: Duration = Duration::from_micros(600);
 const PARITY_DELAY: Duration = Duration::from_millis(4);
 /// For more than these at once, parity costs little and a loss is likely.
 const FEW_DATAGRAMS: usize = 3;
