@@ -149,12 +149,13 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [No worker waits for another](link-owners.md)
 - [When a second worker joins](when-workers-join.md)
 - [A calm node keeps one worker](calm-nodes-keep-one-worker.md)
-- [Fewer moves, atomic steps and multiplications](fewer-moves-and-atomics.md)
+- [Fewer moves, atomic steps and multiplications](fewer-moves-and-atomics.md), and [cheaper messages](cheaper-messages.md)
 - [Experiments that are only in the history](last-experiments.md)
 - [One owner for the sockets](one-owner-for-sockets.md)
 - [Keeping computing methods to `threads`](computing-methods.md)
 - [One rule for output](output-rule.md)
 - [One tick for a busy node](busy-tick.md)
+- [A tick for long paths, and writes that leave together](a-tick-for-long-paths.md)
 - [A loaded node takes longer steps](stride.md)
 - [Slices that grow with the backlog](slices.md)
 - [A hot object, and a heavy link](hot-objects.md)
