@@ -11,8 +11,6 @@ use crate::link::state::Link;
 
 /// How many frames are looked at together.
 pub(crate) const LOOK_AHEAD: usize = 12;
-/// How many of the messages that one frame names. A longer run of them is a train, whose rows are side by side.
-const FEW_WORDS: usize = 8;
 
 type Few<T> = SmallVec<[T; LOOK_AHEAD]>;
 
@@ -37,14 +35,11 @@ impl<H: Host> Link<H> {
                 }
                 Frame::Release { export, .. } => self.exports.prefetch(export),
                 Frame::Return { question, .. } => self.questions.prefetch(question),
-                Frame::Finish { question } => self.answers.prefetch(question),
-                Frame::Started { numbers } => numbers.take(FEW_WORDS).for_each(|it| self.sent.prefetch(it)),
                 _ => {}
             }
         }
 
         let (mut sessions, mut called, mut last) = (Few::new(), Few::new(), None);
-        let mut callers = Few::new();
         for frame in frames {
             match *frame {
                 Frame::Call { session, target, .. } => {
@@ -71,12 +66,8 @@ impl<H: Host> Link<H> {
                 Frame::Return { question, .. } => {
                     if let Some(question) = self.questions.get(question) {
                         H::prefetch_caller(&question.caller);
-                        callers.push(&question.caller);
                         sessions.push(question.session);
                     }
-                }
-                Frame::Started { numbers } => {
-                    sessions.extend(numbers.take(FEW_WORDS).filter_map(|it| Some(self.sent.get(it)?.session)))
                 }
                 _ => {}
             }
@@ -87,7 +78,6 @@ impl<H: Host> Link<H> {
         }
         sessions.dedup();
         sessions.iter().for_each(|&s| self.sessions.prefetch(s));
-        callers.iter().for_each(|caller| H::prefetch_waiter(caller));
 
         sessions.iter().for_each(|&s| self.accounts.prefetch(self.sessions[s].peer));
         for session in called.iter().map(|row| &self.sessions[row.session()]) {

@@ -7,8 +7,8 @@ use std::cell::UnsafeCell;
 use std::mem::ManuallyDrop;
 use std::pin::Pin;
 use std::ptr::NonNull;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
-use std::sync::atomic::{AtomicPtr, AtomicU8};
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::{AcqRel, Acquire};
 use std::task::{Context, Poll, Waker};
 
 use grano_proto::prefetch;
@@ -27,15 +27,10 @@ const GIVEN: u8 = 3;
 /// The reply has finished, and all is the giver's.
 const LEFT: u8 = 4;
 
-/// A task's header, or what a small callback has captured.
-const WAITER_BYTES: usize = 64;
-
 type Callback<T> = Box<dyn FnOnce(Result<T>) + Send>;
 
 pub(crate) struct Slot<T> {
     state: AtomicU8,
-    /// Where the waker's task is, or the callback. It is only ever prefetched.
-    waiter: AtomicPtr<()>,
     waker: UnsafeCell<Option<Notice<T>>>,
     /// The giver's, until it has finished.
     result: UnsafeCell<Option<Result<T>>>,
@@ -80,22 +75,15 @@ pub(crate) fn unanswered() -> Error {
 
 #[inline]
 pub(crate) fn pair<T>() -> (Giver<T>, Reply<T>) {
-    let (state, waiter, waker, result, callback) = Default::default();
-    let slot = NonNull::from(Box::leak(Box::new(Slot { state, waiter, waker, result, callback })));
+    let (state, waker, result, callback) = Default::default();
+    let slot = NonNull::from(Box::leak(Box::new(Slot { state, waker, result, callback })));
     (Giver(slot), Reply(Some(slot)))
 }
 
 impl<T> Giver<T> {
     #[inline]
     pub fn prefetch(&self) {
-        prefetch::lines(self.0.as_ptr().cast(), size_of::<Slot<T>>());
-    }
-
-    /// For what the result will wake or be given to, once the slot has been loaded.
-    #[inline]
-    pub fn prefetch_waiter(&self) {
-        // SAFETY: the slot outlasts this end.
-        prefetch::lines(unsafe { &(*self.0.as_ptr()).waiter }.load(Relaxed).cast(), WAITER_BYTES);
+        prefetch::line(self.0.as_ptr());
     }
 
     /// Whether the reply has been dropped, and has left no callback.
@@ -181,7 +169,6 @@ impl<T> Reply<T> {
             let changed = unsafe {
                 if state == EMPTY {
                     *(*slot).waker.get() = Some(Notice::for_waker(waker));
-                    (*slot).waiter.store(waker.data().cast_mut(), Relaxed);
                 }
                 (*slot).state.compare_exchange(
                     state,
@@ -208,9 +195,6 @@ impl<T> Reply<T> {
         let Some(slot) = self.0.take().map(NonNull::as_ptr) else { return };
         // SAFETY: the slot lasts until this end stores `LEFT`, and after that too if the giver had finished.
         unsafe {
-            if let Some(callback) = &callback {
-                (*slot).waiter.store(std::ptr::from_ref(&**callback).cast::<()>().cast_mut(), Relaxed);
-            }
             (*slot).callback.get().write(callback);
             if (*slot).state.swap(LEFT, AcqRel) == GIVEN {
                 Notice::Left(Box::from_raw(slot)).run();
