@@ -11,9 +11,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use crate::desk::SPAN;
-use crate::stride::ramp;
-
+/// A thread at work takes a reading this often.
+const SPAN: Duration = Duration::from_millis(10);
 /// A worker is not short while it waits for the first part of its time, and fully short at the second.
 const WAITING: [f32; 2] = [0.1, 0.22];
 /// A reading counts 1/e as much after this long. It is many of the kernel's time slices.
@@ -113,6 +112,7 @@ impl Shortage {
 
     /// From zero, for a worker that gets a core when it wants one, to one.
     pub(crate) fn part(&self, now: Instant) -> f32 {
-        ramp(self.usage(now).waiting, WAITING)
+        let [none, full] = WAITING;
+        ((self.usage(now).waiting - none) / (full - none)).clamp(0., 1.)
     }
 }

@@ -99,7 +99,7 @@ pub(crate) struct Pacer {
     stride: Stride,
 }
 
-pub(crate) fn ramp(value: f32, [none, full]: [f32; 2]) -> f32 {
+fn ramp(value: f32, [none, full]: [f32; 2]) -> f32 {
     let part = (value - none) / (full - none);
     if part > 0. { part.min(1.) } else { 0. }
 }

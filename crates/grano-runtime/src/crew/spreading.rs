@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
+use grano_transport::route::Route;
 use grano_transport::{Address, Socket as _, Transport};
 use grano_vat::{Env, LinkId, Time, WorkerId};
 use mio::Token;
@@ -14,7 +15,6 @@ use super::balance::{Balance, FULL, Move, Reading};
 use super::lodgers::{HEAVY_LATELY, Lodgers};
 use super::{Crew, FIRST};
 use crate::desk::{Berth, Desk, Letter, SPAN, Tenancy, Traffic};
-use crate::network::Route;
 use crate::socket;
 use crate::tcp::TcpTransport;
 use crate::udp::UdpSockets;
@@ -34,7 +34,7 @@ pub(crate) struct Transports<'a> {
     pub(crate) datagrams: &'a mut Transport,
     pub(crate) sockets: &'a mut UdpSockets,
     pub(crate) tcp: &'a mut TcpTransport,
-    pub(crate) routes: &'a HashMap<LinkId, Route>,
+    pub(crate) routes: &'a HashMap<LinkId, Route<Token>>,
 }
 
 /// The one way by which a link gets through.
