@@ -8,6 +8,7 @@ mod slow_path;
 mod stage;
 
 mod cases {
+    pub mod bot_cannot_set_an_alarm;
     pub mod buffered_set_is_no_repeat;
     pub mod cycle_through_shared_state;
     pub mod dead_spare_blocks_recovery;
@@ -26,12 +27,13 @@ mod cases {
     pub mod one_way_call_back_waits;
     pub mod open_tickets_fill_budget;
     pub mod outages_break_quiet_link;
-    pub mod own_nodes_giver_is_overtaken;
     pub mod refused_forward_holds_others;
+    pub mod revocable_share_loses_sends;
     pub mod share_does_not_follow;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
     pub mod stuck_send_keeps_ledger_away;
+    pub mod wider_folder_is_saved;
 }
 
 use cases::*;
@@ -63,13 +65,15 @@ fn main() -> Fallible<()> {
             finish(real_time()?, old_restore_revives_saved_reference::run())
         }
         "one_way_call_back_waits" => finish(virtual_time()?, one_way_call_back_waits::run()),
-        "own_nodes_giver_is_overtaken" => finish(virtual_time()?, own_nodes_giver_is_overtaken::run()),
         "open_tickets_fill_budget" => finish(virtual_time()?, open_tickets_fill_budget::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
+        "revocable_share_loses_sends" => finish(virtual_time()?, revocable_share_loses_sends::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "stuck_send_keeps_ledger_away" => finish(virtual_time()?, stuck_send_keeps_ledger_away::run()),
+        "wider_folder_is_saved" => finish(virtual_time()?, wider_folder_is_saved::run()),
+        "bot_cannot_set_an_alarm" => finish(virtual_time()?, bot_cannot_set_an_alarm::run()),
         other => Err(format!("no case is called {other}").into()),
     }
 }
