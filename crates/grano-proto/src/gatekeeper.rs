@@ -6,7 +6,7 @@
 use grano_wire::{Error, GateName, Limit, Lineage, Note, PublicKey, Time};
 
 use crate::ids::HoldId;
-use crate::session::gifts::OnItsWay;
+use crate::on_its_way::OnItsWay;
 use crate::tab::Tab;
 
 /// The part of a [`Host`](crate::Host) that knows gates, under the same rules.

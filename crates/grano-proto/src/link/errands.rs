@@ -11,7 +11,7 @@ use crate::ids::{Import, LinkId, LinkKey, PeerId, SessionId};
 use crate::link::log::Urgency;
 use crate::link::reach::Reach;
 use crate::link::references::Reference;
-use crate::session::gifts::OnItsWay;
+use crate::on_its_way::OnItsWay;
 
 pub type Errands<H> = VecDeque<Errand<H>>;
 

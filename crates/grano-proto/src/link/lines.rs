@@ -9,8 +9,8 @@ use crate::gatekeeper::Arrival;
 use crate::host::{Hand, Host};
 use crate::ids::{Lane, SessionId, SessionSlot};
 use crate::link::arrivals::Arrivals;
+use crate::on_its_way::OnItsWay;
 use crate::receipt::Receipt;
-use crate::session::gifts::OnItsWay;
 use crate::slab::{Hasher, Map};
 
 /// What arriving messages line up for.

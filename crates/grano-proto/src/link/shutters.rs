@@ -9,7 +9,7 @@ use grano_wire::{ExportId, ObjectId, Time};
 use crate::effort::Sorted;
 use crate::host::ShutFeeds;
 use crate::ids::{SessionId, SessionSlot};
-use crate::session::gifts::OnItsWay;
+use crate::on_its_way::OnItsWay;
 
 /// The host's side of one.
 pub struct Asking {

@@ -4,7 +4,7 @@ use grano_wire::{Asked, Behalf, ObjectId};
 
 use crate::host::Host;
 use crate::ids::SessionSlot;
-use crate::session::gifts::OnItsWay;
+use crate::on_its_way::OnItsWay;
 
 pub struct Answer<H: Host> {
     pub session: SessionSlot,

@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use grano_wire::{ObjectId, Time};
 use smallvec::SmallVec;
+
+use crate::on_its_way::OnItsWay;
 
 /// A period is about a second.
 const PERIOD_SHIFT: u32 = 30;
@@ -24,16 +25,6 @@ pub struct Gifts {
     pub waiting: BTreeMap<ObjectId, u32>,
     /// What the other side has handed on since its last recount.
     pub on_their_way: Option<OnItsWay>,
-}
-
-/// An open hand-off that has reached its host, until its recipient has the object. See `steps::recounting`.
-#[derive(Clone, Default)]
-pub struct OnItsWay(Arc<()>);
-
-impl OnItsWay {
-    pub(crate) fn has_others(&self) -> bool {
-        Arc::strong_count(&self.0) > 1
-    }
 }
 
 /// In rising order. Most sessions have one, and none has more than a certificate lasts.

@@ -13,9 +13,9 @@ use crate::ids::{SessionId, SessionSlot};
 use crate::link::errands::{Errand, Presented};
 use crate::link::lines::{Passing, Recipient};
 use crate::link::state::Link;
+use crate::on_its_way::OnItsWay;
 use crate::redeeming::{GiftRefusal, GiftRequest};
 use crate::rules::{Rule, mark};
-use crate::session::gifts::OnItsWay;
 
 pub(crate) fn refuse(why: &'static str) -> Error {
     mark(why);
