@@ -42,6 +42,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Who has access](who-has-access.md)
 - [Opening a ticket whose host may have moved](opening-tickets.md)
 - [A gate's expiry moves when the wall clock is set](expiries-and-clock-steps.md)
+- [Claims have routes](routes-of-claims.md)
 
 ### The API and values
 
@@ -85,6 +86,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A salvage is a restore](salvage-is-a-restore.md)
 - [A seeded model of restores](modelling-restores.md)
 - [Giving disk back](giving-disk-back.md)
+- [Keepers claim their ledger](keepers-claim-their-ledger.md)
 
 ### Operating
 
@@ -114,6 +116,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A move waits for its direct senders](waiting-for-direct-senders.md)
 - [A move shuts gifts first](gifts-are-shut-first.md)
 - [A keeper delivers for a guest only under a lease, also while it stops](stays-end-with-their-lease.md)
+- [Being shut travels with a gate](being-shut-travels-with-a-gate.md)
 
 ### Overload and memory
 
@@ -145,6 +148,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Looking names up](names.md)
 - [A node whose own name resolves to loopback](own-name-on-loopback.md)
 - [A relay for nodes that nobody can dial](relay.md)
+- [BBR's pauses](bbr-pauses.md)
 
 ### Threads and speed
 
@@ -205,6 +209,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Timing a bystander beside a stress](timing-bystanders.md)
 - [The load generator sleeps until something is due](generator-sleeps.md)
 - [A quick first build, and CI by stages](builds-and-ci.md)
+- [Where the time goes at three peaks](three-peaks.md)
 
 ## Replaced
 
