@@ -63,3 +63,10 @@ Cheaper messages and gathered writes took 0.9 ms off the p99. **A tick of 700 µ
 
 Even a tick of 1.6 ms, which doubles the p99, leaves 0.70 of the cores. So the tick cannot give more at this p99, and the rest is the flat profile above.
 Parity is 30% of the packets and about 6% of the time, and without it the p99 would be a round trip. Only the first worker gathers its writes.
+
+## The setting that was kept
+
+It was run twice, on a machine that did other work, in a build with all of that hour's other changes. **Neither run confirms the estimate above.**
+
+- Beside `0954f76a`, each with half of the job at once on 16 cores (seed 72405), it took 4.10 cores against 4.44. Its p99 was 5.2 ms against 4.4, its p99.9 8 against 27, and it sent 8% more packets.
+- The whole job on 24 cores (seed 72406) took 7.0 cores with no error, but had a median of 93 ms and a p99 of 836. The old build's turn did not finish, and the cause is not known.
