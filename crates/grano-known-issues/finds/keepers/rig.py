@@ -48,7 +48,7 @@ def grano(*words, binary=None, timeout=170, input=None, env=None):
         capture_output=True,
         text=True,
         cwd=WORK,
-        env={**ENV, **env},
+        env={**ENV, **(env or {})},
         timeout=timeout,
         input=input,
     )
@@ -126,7 +126,7 @@ class Node:
                 stdout=log,
                 stderr=log,
                 stdin=subprocess.DEVNULL,
-                env={**ENV, **env},
+                env={**ENV, **(env or {})},
             )
         return self
 
