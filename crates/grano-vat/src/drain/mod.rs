@@ -23,6 +23,7 @@ mod intake;
 mod known_hosts;
 mod leaving;
 mod losses;
+mod makers;
 mod order;
 mod pause;
 mod roll;

@@ -29,6 +29,7 @@ impl Drain {
         let now = state.host.awake;
         let is_first = self.scope(state).shut_since.is_none();
         if is_first {
+            state.shut_makers_gates(&self.extent);
             let peers = state.peers_of(&self.extent);
             let tenants =
                 peers.iter().filter(|_| !self.extent.is_stop()).filter_map(|&it| state.host.live_peer(it));
@@ -170,6 +171,7 @@ impl Drain {
         if self.scope(state).shuts_feeds && !self.awaits_feeds(state) {
             let scope = self.scope(state);
             (scope.shuts_feeds, scope.feeds, scope.lanes) = Default::default();
+            state.open_makers_gates(&self.extent, false);
             state.shut_loans_of(&self.extent, false);
         }
     }
@@ -201,11 +203,9 @@ impl Whole<'_> {
 
     /// For a drain that is over.
     pub(super) fn release_senders(&mut self, scope: &Scope) {
-        self.open_senders_of(
-            &scope.extent,
-            Opening::All,
-            scope.step == Step::Cut || scope.extent.has_moved(),
-        );
+        let has_cut = scope.step == Step::Cut || scope.extent.has_moved();
+        self.open_senders_of(&scope.extent, Opening::All, has_cut);
+        self.open_makers_gates(&scope.extent, has_cut);
         self.shut_loans_of(&scope.extent, false);
     }
 

@@ -59,6 +59,7 @@ impl Tables {
     pub(crate) fn has_shut(&self, gate: &Gate) -> bool {
         self.drains.iter().any(|it| it.shuts_feeds && it.extent.closes(gate))
             || gate.tenures().any(|it| it.is_ended())
+            || gate.has_leaving_maker()
     }
 
     /// Whether a new loan of this gate must wait, since a drain would not hear of what was sent through it.
@@ -71,6 +72,7 @@ impl Extent {
     fn closes(&self, gate: &Gate) -> bool {
         self.tenure()
             .is_none_or(|own| gate.tenures().any(|it| Arc::ptr_eq(it, own) || Arc::ptr_eq(it.whole(), own)))
+            || gate.has_leaving_maker()
     }
 }
 
@@ -92,7 +94,10 @@ impl Vat {
             }
             while let Some(are_awaited) = kept.upgrade() {
                 let mut awaits_any = false;
-                vat.lock().review_gated_lanes(|it| awaits_any |= extent.ends(it));
+                vat.lock().review_gated_lanes(|it| {
+                    awaits_any |= extent.ends(it) || it.gates().have_leaving_maker()
+                });
+                awaits_any |= vat.owes_behind_makers_gates(&tenure);
                 are_awaited.store(awaits_any, SeqCst);
                 drop(are_awaited);
                 vat.sleep_until(vat.now() + REVIEW).await;
@@ -244,6 +249,7 @@ impl Gates {
     pub(crate) fn are_shut(&self) -> bool {
         self.has_held()
             && self.iter().any(|gate| gate.held.as_ref().is_some_and(|it| it.is_shut.load(SeqCst)))
+            || self.have_leaving_maker()
     }
 }
 

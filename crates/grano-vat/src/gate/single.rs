@@ -35,6 +35,7 @@ impl Gate {
             held: held.map(Box::new),
             name,
             maker,
+            is_maker_leaving: false.into(),
             stand_in,
             is_stand_in,
             purpose: None,

@@ -48,6 +48,8 @@ pub struct Tenure {
     has_named_gates: AtomicBool,
     /// Another tenant's object has been exported behind one of its gates, and this many moves have shut those.
     pub(crate) guards_neighbours: AtomicBool,
+    /// See `drain::makers`.
+    pub(crate) has_marked_gates: AtomicBool,
     pub(crate) shutters: AtomicU32,
     /// A move has made its cut.
     has_stopped_work: AtomicBool,

@@ -114,6 +114,8 @@ const WAYS: [Way; 10] = {
 #[derive(Debug)]
 struct Stream {
     way: Way,
+    /// Her share is a `revocable()` one, and no ticket.
+    is_lent: bool,
     host: Option<usize>,
     middle: Option<usize>,
     sender: Option<usize>,
@@ -134,7 +136,7 @@ async fn peer_at(it: &Ring, place: Option<usize>) -> Peer {
 async fn prepare<'a>(
     it: &'a Ring,
     index: usize,
-    &Stream { way, host, middle, sender, millis, late_until }: &Stream,
+    &Stream { way, is_lent, host, middle, sender, millis, late_until }: &Stream,
 ) -> Result<impl Future<Output = (Vec<u32>, Vec<u32>)> + use<'a>> {
     let carol = it.node(0).peer("carol").await?;
     let (host, middle, sender) =
@@ -160,7 +162,9 @@ async fn prepare<'a>(
         middle.open::<Shelf>(other.ticket()).stock(&give(&host, &own, &middle).await?).await?;
     }
     let is_indirect = matches!(way, Way::HandedOn | Way::FetchedAndHandedOn | Way::Reshared | Way::Guarded);
-    let shelf = if is_indirect { &middle } else { &sender }.open::<Shelf>(grant.ticket()).await?;
+    let (holder, (lent, revoker)) = (if is_indirect { &middle } else { &sender }, Ref::revocable(&shelf)?);
+    let shelf =
+        if is_lent { give(&carol, &lent, holder).await? } else { holder.open(grant.ticket()).await? };
     let (mut his, mut held) = (give(&sender, &hosted, &middle).await?, None);
     if way == Way::Guarded {
         his = shelf.take(0u64).await?.0.resolved().await?.cast();
@@ -198,7 +202,7 @@ async fn prepare<'a>(
             }
         };
         let _may_come_too_late = tokio::join!(delivering, sleep(15 * SECOND));
-        drop((host, middle, own));
+        drop((host, middle, own, revoker));
         (scribe.0.lock().unwrap().clone(), book.0.lock().unwrap().clone())
     })
 }
@@ -221,7 +225,8 @@ pub(super) async fn mix(seed: u64) -> Result<(usize, Vec<String>)> {
             _ => random.random_range(near - 5..near + 30),
         };
         let late_until = (sender.is_none() && random.random()).then_some(healed);
-        Stream { way: WAYS[random.random_range(..WAYS.len())], host, middle, sender, millis, late_until }
+        let (way, is_lent) = (WAYS[random.random_range(..WAYS.len())], random.random_ratio(1, 3));
+        Stream { way, is_lent, host, middle, sender, millis, late_until }
     }));
     let mut running = Vec::new();
     for (index, stream) in streams.iter().enumerate() {
