@@ -160,7 +160,7 @@ impl Cap {
         let others = self.gates().tenures().filter(|it| it.tenant().is_some_and(|it| it != host.id));
         for tenure in others.flat_map(|it| [it, it.whole()]) {
             tenure.guards_neighbours.store(true, SeqCst);
-            is_shut |= tenure.shutters.load(SeqCst) > 0;
+            is_shut |= tenure.shutters.load(SeqCst) > 0 || tenure.has_stopped_work();
         }
         is_shut
     }
