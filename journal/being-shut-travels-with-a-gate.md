@@ -7,7 +7,7 @@ A random test of routes, places and moments then lost messages with 77 seeds of 
 
 ## The rule
 
-**Whatever carries a gate to another node also says that it is shut.** Those are an export's descriptor, a crossing, a certificate, and the opening of a loan. So does the promise that stands for a guard which has ended ([4.1181](bugs/4.1181-ended-guard-takes-a-message.md)).
+**Whatever carries a gate to another node also says that it is shut.** Those are an export's descriptor, a crossing, a certificate, and the opening of a loan. So does the promise that stands for a guard which has ended ([4.1181](bugs/4.1181-ended-guard-takes-a-message.md)). A leaving tenant's gate is shut even if no ledger is behind it ([4.1182](bugs/4.1182-revocable-share-is-not-shut.md)), and stays so after the cut.
 
 | Option | Verdict |
 |---|---|
@@ -39,7 +39,6 @@ A host counts a certificate when it honours it, which is before the gate has bee
 ## What remains
 
 - A reference that arrives as a promise is open until that settles, as [the manual](../docs/stopping.md#messages-that-come-too-late) says.
-- A gate with no ledger behind it is not shut by a move at all ([4.1182](bugs/4.1182-revocable-share-is-not-shut.md)).
 
 ## The tester's leads
 
