@@ -42,6 +42,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Who has access](who-has-access.md)
 - [Opening a ticket whose host may have moved](opening-tickets.md)
 - [A gate's expiry moves when the wall clock is set](expiries-and-clock-steps.md)
+- [Claims have routes](routes-of-claims.md)
 
 ### The API and values
 
@@ -73,6 +74,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Taking over after a kill, without mistaking a firewall](takeover-after-a-kill.md)
 - [What a kill and a restart cost under load](failure-at-a-peak.md)
 - [What a hand-back costs at a peak](hand-back-at-a-peak.md)
+- [A cheaper return](a-cheaper-return.md)
 - [Spare keepers](spare-keepers.md)
 - [Taking the journal back from fjall](ledger-journal.md), which revises [The ledger's store](ledger-store.md)
 - [A window of writes](ledger-window.md)
@@ -84,6 +86,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A salvage is a restore](salvage-is-a-restore.md)
 - [A seeded model of restores](modelling-restores.md)
 - [Giving disk back](giving-disk-back.md)
+- [Keepers claim their ledger](keepers-claim-their-ledger.md)
 
 ### Operating
 
@@ -113,6 +116,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [A move waits for its direct senders](waiting-for-direct-senders.md)
 - [A move shuts gifts first](gifts-are-shut-first.md)
 - [A keeper delivers for a guest only under a lease, also while it stops](stays-end-with-their-lease.md)
+- [Being shut travels with a gate](being-shut-travels-with-a-gate.md)
 
 ### Overload and memory
 
@@ -144,6 +148,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Looking names up](names.md)
 - [A node whose own name resolves to loopback](own-name-on-loopback.md)
 - [A relay for nodes that nobody can dial](relay.md)
+- [BBR's pauses](bbr-pauses.md)
 
 ### Threads and speed
 
@@ -204,6 +209,7 @@ Later entries have changed details of earlier ones, and the first under each hea
 - [Timing a bystander beside a stress](timing-bystanders.md)
 - [The load generator sleeps until something is due](generator-sleeps.md)
 - [A quick first build, and CI by stages](builds-and-ci.md)
+- [Where the time goes at three peaks](three-peaks.md)
 
 ## Replaced
 
