@@ -56,7 +56,8 @@ impl Sharing {
 
         let parent = parent.map(|parent| self.gates[parent.0].kept.as_ref().expect("a gate that is kept"));
         let parents = parent.map_or(Ok(Gates::default()), |it| Gates::default().with(it)).expect("few gates");
-        let tag = is_ticket.into();
+        // As with real grants, no two have one name.
+        let tag = if is_ticket { id.0 as u128 + 1 } else { 0 };
         let gate =
             Gate::new(GateSpec { tenure, tag, host: None, parents, is_membrane: !is_first_contact, expires });
         let cap = cap.through(&gate).expect("an object of the holder's own");
