@@ -45,7 +45,10 @@ impl Stride {
 
     /// How often a busy worker wakes.
     pub(crate) fn tick(self) -> Duration {
-        self.between(BUSY_TICK, LONGEST_TICK)
+        static TICK: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+            std::env::var("X_TICK").map_or(BUSY_TICK, |it| Duration::from_micros(it.parse().unwrap()))
+        });
+        self.between(*TICK, LONGEST_TICK)
     }
 
     /// How long a link that has sent waits before it sends again, even a hand-off.

@@ -22,7 +22,11 @@ impl Sender {
         match self.lag.protection() {
             _ if purpose == Purpose::Upkeep || !self.wants_parity(turn) => None,
             Protection::Everything | Protection::HandOffs if self.outbox.has_urgent() => {
-                Some(URGENT_PARITY_DELAY)
+                static DELAY: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+                    std::env::var("X_PARITY")
+                        .map_or(URGENT_PARITY_DELAY, |it| Duration::from_micros(it.parse().unwrap()))
+                });
+                Some(*DELAY)
             }
             // On a quiet link the parity would be a second copy, and a rare repair costs far less.
             Protection::Everything if is_busy || self.loss.is_severe() => Some(PARITY_DELAY),
