@@ -10,7 +10,7 @@ use crate::certificate::{Certificate, Redemption};
 use crate::codec::{Bytes, Malformed, UNREADABLE, put};
 use crate::frame::{
     After, Asked, Barrier, Behalf, Body, CallOptions, Content, Deadline, Descriptor, ExportId, Frame,
-    GuardId, ObjectId, Pair, Target, TraceContext,
+    GuardId, ObjectId, Pair, Shutting, Target, TraceContext,
 };
 use crate::gate::{Crossing, Marks, Note};
 use crate::keys::{Beacon, PublicKey};
@@ -314,6 +314,7 @@ enums! {
         7 Release { export, count },
     }
     After { 0 Nothing, 1 Batch(number), 2 Through(number), }
+    Shutting { 0 Nothing, }
     Target { 0 Export(export), 1 Answer(question), 2 Redeem, }
     Body<'a> { 0 Inline(bytes), 1 Uploaded(upload), }
     Descriptor<'a> {
@@ -409,7 +410,7 @@ mod tests {
         for (note, crossing) in [(None, Crossing::None), (NOTE, Crossing::Back)] {
             assert_same!(Descriptor: Descriptor::SenderHosted { session: SESSION, export, object, note: note.clone() });
             assert_same!(Descriptor: Descriptor::ThirdPartyHosted { certificate: 1, node: KEY, hints: "a:1", host: PublicKey([8; 32]), marks: Marks::new(note.clone(), &[]), beacon: note.as_ref().map(|_| Beacon([2; 32])) });
-            assert_same!(Descriptor: Descriptor::FollowingHosted { session: SESSION, export, object, note: note.clone(), name: ObjectId(9), shuts: true, spares_followers: false });
+            assert_same!(Descriptor: Descriptor::FollowingHosted { session: SESSION, export, object, note: note.clone(), name: ObjectId(9), shuts: Shutting::All, spares_followers: false });
             assert_same!(Certificate: Certificate { link: 1, export, object, barrier, recipient: KEY, gift: 6, expiry: Time(7), is_shut: true, crossing: crossing.clone() });
         }
         assert_same!(Redemption: Redemption { certificate: some, signature, path: b"p"[..].into() });

@@ -31,9 +31,16 @@ pub struct Asking {
     pub waited: Duration,
 }
 
+impl Asking {
+    /// For a sender that is [open](Wish::Open).
+    pub fn has_answered(&self) -> bool {
+        self.has_told && !self.awaits_facets
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Wish {
-    /// Only an answer. It may be to follow those of the sender's own senders, who may be using its facets.
+    /// Only an answer, though [her gifts](Shutters::givers) may be shut. It may be to follow those of the sender's own senders, who may be using its facets.
     Open {
         asks_facets: bool,
     },
@@ -113,8 +120,10 @@ pub struct GatedLane {
 
 #[derive(Default)]
 pub struct Shutters {
-    /// Each entry of these two is a row of its session.
+    /// Each entry of these three is a row of its session.
     pub asking: Sorted<SessionSlot, Asking>,
+    /// The senders that have been told to shut their gifts, and so must be told to open them. No tick looks at these.
+    pub givers: BTreeSet<SessionSlot>,
     pub shut: Sorted<SessionSlot, Shut>,
     /// The number of each question whose answer waits for those of its peer's own senders.
     pub passed_on: Sorted<SessionId, (u64, ShutFeeds)>,

@@ -1,11 +1,11 @@
 //! The node's own peers, and the links on which each has sessions.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use crossbeam_utils::CachePadded;
-use grano_wire::{PublicKey, Time};
+use grano_wire::{PublicKey, Shutting, Time};
 use parking_lot::Mutex;
 
 use crate::ids::{LinkKey, PeerId, SessionId};
@@ -39,7 +39,7 @@ struct Tables {
     /// Those of them whose messages may not start for now.
     suspended: BTreeSet<PeerId>,
     flushes: VecDeque<Flush>,
-    shutting: BTreeSet<PeerId>,
+    shutting: BTreeMap<PeerId, Shutting>,
     /// Ended sessions whose certificates have yet to be redeemed, and until when those are awaited.
     ended_givers: VecDeque<(PeerId, SessionId, Time)>,
 }
@@ -143,26 +143,37 @@ impl Peers {
         tables.removing.contains(&peer) && !tables.keys.contains_key(&peer)
     }
 
-    /// Returns whether that is a change.
-    pub fn set_shutting(&self, peer: PeerId, is_shutting: bool) -> bool {
+    /// Has the peer shut at least this much. Returns whether that is a change.
+    pub fn begin_shutting(&self, peer: PeerId, shuts: Shutting) -> bool {
         let mut tables = self.tables.lock();
-        if !is_shutting || !tables.keys.contains_key(&peer) {
-            return tables.shutting.remove(&peer);
+        let last = tables.shutting.get(&peer).copied().unwrap_or(Shutting::Nothing);
+        let is_more = shuts > last && tables.keys.contains_key(&peer);
+        if is_more {
+            self.has_shutting.store(true, SeqCst);
+            tables.shutting.insert(peer, shuts);
         }
-        self.has_shutting.store(true, SeqCst);
-        tables.shutting.insert(peer)
+        is_more
+    }
+
+    pub fn end_shutting(&self, peer: PeerId) {
+        self.tables.lock().shutting.remove(&peer);
     }
 
     #[inline(always)]
     pub fn is_shutting(&self, peer: PeerId) -> bool {
-        self.has_shutting.load(SeqCst) && self.is_among_shutting(peer)
+        self.shutting(peer) == Shutting::All
+    }
+
+    #[inline(always)]
+    pub fn shutting(&self, peer: PeerId) -> Shutting {
+        if self.has_shutting.load(SeqCst) { self.look_up_shutting(peer) } else { Shutting::Nothing }
     }
 
     #[cold]
-    fn is_among_shutting(&self, peer: PeerId) -> bool {
+    fn look_up_shutting(&self, peer: PeerId) -> Shutting {
         let tables = self.tables.lock();
         self.has_shutting.store(!tables.shutting.is_empty(), SeqCst);
-        tables.shutting.contains(&peer)
+        tables.shutting.get(&peer).copied().unwrap_or(Shutting::Nothing)
     }
 
     pub fn add_ended_giver(&self, peer: PeerId, session: SessionId, until: Time, now: Time) {

@@ -142,7 +142,7 @@ impl<H: Host> Link<H> {
         let note = self.note_after(import, change.as_ref()).map(|note| (identity, note));
         let may_pipe = guards.is_empty();
         let (promise, resolver) =
-            self.promise_gift(s, Promised::Gift { note, is_shut: self.is_shut(lane.session) }, guards);
+            self.promise_gift(s, Promised::Gift { note, is_shut: self.are_gifts_shut(lane.session) }, guards);
         self.sessions.hold(s);
         let hand_over = HandOver { import, _target: cap.clone(), change, to: self.sessions.id(s), resolver };
         if self.must_pass_in_turn(lane, u64::MAX) {

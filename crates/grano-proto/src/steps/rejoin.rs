@@ -4,6 +4,8 @@
 //! messages are behind may need the peer. The session does not break then, so what a break would have ended is ended
 //! row by row. The other node's references into the earlier self end at once, and its own once its messages have started.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use grano_wire::{Error, ExportId, Frame};
 
 use crate::accounts::Resource;
@@ -46,6 +48,7 @@ impl<H: Host> Link<H> {
         let old = std::mem::replace(&mut session.shared, shared);
         self.host.supersede(&old);
         self.host.set_shut(&old, false);
+        H::shuts_gifts(&old).store(false, SeqCst);
         self.host.set_shut(&session.shared, self.shutters.shut.contains_key(&s));
         let earlier = session.earlier.get_or_insert_with(Default::default);
         (earlier.below, earlier.is_asked_after) = (below, false);

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use grano_wire::Frame;
+use grano_wire::{Frame, Shutting};
 
 use crate::host::Host;
 use crate::ids::{Lane, SessionSlot};
@@ -17,7 +17,7 @@ impl<H: Host> Link<H> {
         &mut self,
         parties: Parties,
         number: u64,
-        is_shut: bool,
+        shuts: Shutting,
         asks_facets: bool,
         spares_followers: bool,
     ) {
@@ -27,7 +27,7 @@ impl<H: Host> Link<H> {
         };
         match self.named_session(parties) {
             // A stranger must not be able to keep a session here.
-            Some(s) if is_shut && held(s) > 0 => {
+            Some(s) if shuts == Shutting::All && held(s) > 0 => {
                 let shut = self.begin_shut(s, Some(spares_followers));
                 (shut.number, shut.said) = (Some(number), None);
                 self.say_unsent(s);
@@ -44,8 +44,9 @@ impl<H: Host> Link<H> {
                             self.shutters.passed_on.insert(self.sessions.id(s), (number, senders));
                         }
                     }
+                    self.set_gifts_shut(s, shuts == Shutting::Gifts);
                     self.say_gave(s);
-                    self.end_shut(s);
+                    self.open_sends(s);
                 }
                 self.say_open_answer(parties, number, awaits_facets);
             }
@@ -95,6 +96,11 @@ impl<H: Host> Link<H> {
     }
 
     pub(crate) fn end_shut(&mut self, s: SessionSlot) {
+        self.set_gifts_shut(s, false);
+        self.open_sends(s);
+    }
+
+    fn open_sends(&mut self, s: SessionSlot) {
         if self.shutters.shut.remove(&s).is_some() {
             self.host.set_shut(&self.sessions[s].shared, false);
             self.host.has_room(&self.sessions[s].shared);

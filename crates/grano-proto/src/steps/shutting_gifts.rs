@@ -1,8 +1,12 @@
 //! Waiting for those who have been handed an object, and have yet to reach its host.
 //!
 //! Only their giver knows of them. So she tells the host how many *open* certificates she has made, and those that
-//! she makes once she is shut are shut too. A recipient who does not come within a lease is taken for dead.
+//! she makes once her gifts are shut are shut too. A recipient who does not come within a lease is taken for dead.
+//!
+//! A host shuts her gifts ahead of her own messages, so that those are not refused while it waits for a recipient. Only
+//! the time rests on that: she tells of her open certificates again when all is shut.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use grano_wire::{Frame, Time};
@@ -15,6 +19,18 @@ use crate::session::gifts::count_down;
 
 /// The giver.
 impl<H: Host> Link<H> {
+    pub(crate) fn set_gifts_shut(&mut self, s: SessionSlot, are_shut: bool) {
+        let shared = &self.sessions[s].shared;
+        if H::shuts_gifts(shared).swap(are_shut, SeqCst) && !are_shut {
+            self.host.has_room(shared);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn are_gifts_shut(&self, s: SessionSlot) -> bool {
+        H::shuts_gifts(&self.sessions[s].shared).load(SeqCst) || self.is_shut(s)
+    }
+
     /// Counts a new certificate if it is open, and returns whether it is shut. One that `has_waited` stands for a
     /// promise on which messages may have been accepted, so it is open while the host can still be told of it.
     /// So is one that may have waited for a save.
@@ -27,7 +43,8 @@ impl<H: Host> Link<H> {
         now: Time,
     ) -> bool {
         let may_have_waited = || has_waited || H::unsent(&self.sessions[s].shared) > 0;
-        let is_shut = self.shutters.shut.get(&s).is_some_and(|shut| shut.has_told || !may_have_waited());
+        let has_told = || self.shutters.shut.get(&s).is_some_and(|it| it.has_told);
+        let is_shut = self.are_gifts_shut(s) && (has_told() || !may_have_waited());
         if !is_shut {
             self.sessions[s].gifts.get_or_insert_default().made.count(expiry, now);
         }

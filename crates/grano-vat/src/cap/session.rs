@@ -38,6 +38,8 @@ pub struct Session {
     pub(crate) is_shut: AtomicBool,
     /// Except on the imports that follow.
     pub(crate) spares_followers: AtomicBool,
+    /// See [`Host::shuts_gifts`](grano_proto::Host::shuts_gifts).
+    pub(crate) shuts_gifts: AtomicBool,
     /// See [`Host::asks_first`](grano_proto::Host::asks_first).
     pub(crate) asks_first: AtomicBool,
     /// See `drain::unsent`.

@@ -115,6 +115,7 @@ impl Drain {
             self.earlier.waiting_since = Some(now);
             (scope.laggards, scope.warned, scope.unspared, scope.feeders) = Default::default();
             self.slow_sessions.clear();
+            self.open_senders(state);
         } else if let Some(since) = self.earlier.waiting_since.take_if(|_| !waits) {
             self.earlier.long_wait_ended = (now - since >= PATIENCE).then_some(now);
             self.first_began += now - since;

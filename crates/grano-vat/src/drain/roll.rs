@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use grano_proto::{AwaitedSender, PeerId, Standing, Wait};
+use grano_wire::Shutting;
 
 use crate::vat::State;
 
@@ -16,8 +17,8 @@ pub(super) struct Roll {
     tenants: Vec<PeerId>,
     /// Those of this pass that have yet to be asked.
     unasked: Vec<PeerId>,
-    /// Whether the pass shuts their senders, or only has them answer.
-    shuts: bool,
+    /// What the pass shuts of their senders.
+    shuts: Shutting,
     /// Those whose senders may have handed an open reference on. A look that finds no holder closes a tenant for good.
     unclosed: BTreeSet<PeerId>,
     /// The place of the next tenant to be looked at for newcomers.
@@ -40,7 +41,7 @@ impl Roll {
     pub fn new(tenants: Vec<PeerId>, patience: Option<Duration>, now: Duration) -> Roll {
         let (unclosed, senders) = Default::default();
         let unasked = tenants.iter().rev().copied().collect();
-        let (shuts, turn, is_behind, has_stragglers) = (false, 0, false, false);
+        let (shuts, turn, is_behind, has_stragglers) = (Shutting::Nothing, 0, false, false);
         Roll {
             tenants,
             unasked,
@@ -57,10 +58,9 @@ impl Roll {
         }
     }
 
-    /// Begins a pass that shuts the senders of all these.
-    pub fn shut(&mut self, tenants: Vec<PeerId>, now: Duration) {
-        *self =
-            Roll { shuts: true, earlier_until: self.earlier_until, ..Roll::new(tenants, self.patience, now) };
+    /// Begins a pass that `shuts` the senders of all these.
+    pub fn shut(&mut self, tenants: Vec<PeerId>, shuts: Shutting, now: Duration) {
+        *self = Roll { shuts, earlier_until: self.earlier_until, ..Roll::new(tenants, self.patience, now) };
     }
 
     /// Has the next pass ask every tenant.
@@ -109,10 +109,12 @@ impl Roll {
         {
             let Some(tenant) = state.host.live_peer(peer) else { continue };
             // Otherwise each client that closes would have its server ask all the others.
-            let asks_facets = !is_stop || tenant.root.lock().is_some();
+            let asks_facets = self.shuts == Shutting::Nothing && (!is_stop || tenant.root.lock().is_some());
             for sender in state.ask_senders(peer, self.shuts, asks_facets) {
                 if self.is_awaited(&sender) {
-                    self.unclosed.extend((self.shuts && sender.standing == Standing::Holder).then_some(peer));
+                    self.unclosed.extend(
+                        (self.shuts == Shutting::All && sender.standing == Standing::Holder).then_some(peer),
+                    );
                     self.senders.push_back(sender);
                 }
             }
@@ -165,8 +167,11 @@ impl Roll {
     fn is_awaited(&self, sender: &AwaitedSender) -> bool {
         let is_patient = |waited| self.patience.is_none_or(|limit| waited < limit);
         match sender.wait {
-            Wait::Direct => true,
+            // The next pass waits for her in any case.
+            Wait::Direct => self.shuts != Shutting::Gifts || is_patient(self.now - self.since),
             Wait::Earlier => self.has_time_for_earlier(self.now),
+            // A move waits for those once, when no more can be made.
+            Wait::Recipients(_) if self.shuts == Shutting::Nothing => self.patience.is_none(),
             Wait::Recipients(age) => is_patient(age),
             Wait::Redemption => is_patient(self.now - self.since),
         }

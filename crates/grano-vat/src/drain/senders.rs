@@ -1,7 +1,8 @@
 //! A drain's senders on other nodes. It cuts only when each has said that it accepts no more one-way messages, and that
 //! it has sent all that it had accepted. Only for the recipients of her hand-offs does a move wait just 4 s.
 //!
-//! They are first only asked to answer. So one that is dead is found out before anybody else is refused.
+//! They are first only asked to answer. So one that is dead is found out before anybody else is refused. A move then
+//! shuts their gifts, and awaits the recipients of earlier ones. So their own messages are refused only for the last step.
 //!
 //! Whoever comes later is born shut, and so need not be waited for. One who may have had messages on a promise still
 //! gets a moment to say so.
@@ -10,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use grano_proto::{MOST_HOPS, Opening, PeerId, ShutFeeds, Standing, TICK};
-use grano_wire::PublicKey;
+use grano_wire::{PublicKey, Shutting};
 
 use super::facets::Fed;
 use super::roll::TENANTS_AT_ONCE;
@@ -40,7 +41,7 @@ impl Drain {
             let scope = self.scope(state);
             (scope.shut_since, scope.feeds, scope.lanes) = (Some(now), feeds, lanes.unwrap_or_default());
             scope.shuts_feeds = true;
-            self.roll.shut(peers, now);
+            self.roll.shut(peers, Shutting::All, now);
         }
         self.holders = state.shut_loans_of(&self.extent, is_first);
     }
@@ -86,7 +87,23 @@ impl Drain {
         let is_shut = self.scope(state).shut_since.is_some();
         self.roll.has_none_from(if is_shut { Standing::Holder } else { Standing::Newcomer })
             && !self.awaits_feeds(state)
+            && (is_shut || !self.has_successor || self.shut_gifts(state))
             && self.shut_senders(state)
+    }
+
+    /// Returns whether that leaves nobody to wait for.
+    fn shut_gifts(&mut self, state: &mut Whole<'_>) -> bool {
+        if self.gifts_shut_since.is_none() {
+            self.gifts_shut_since = Some(state.host.awake);
+            self.roll.shut(state.peers_of(&self.extent), Shutting::Gifts, state.host.awake);
+            self.roll.ask_some(state, self.extent.is_stop());
+        }
+        self.roll.has_none_from(Standing::Newcomer)
+    }
+
+    /// When it last shut more of its senders, unless they are open.
+    pub(super) fn shutting_since(&self, state: &mut Whole<'_>) -> Option<Duration> {
+        self.scope(state).shut_since.or(self.gifts_shut_since)
     }
 
     /// For each look at a hold. A move's takes no more messages on promises once it has waited for those.
@@ -140,7 +157,7 @@ impl Drain {
 
     /// For a drain that goes on. A sender that still has messages stays shut, like a tenant that stays behind.
     pub(super) fn open_senders(&mut self, state: &mut Whole<'_>) {
-        if self.scope(state).shut_since.take().is_some() {
+        if self.scope(state).shut_since.take().or(self.gifts_shut_since.take()).is_some() {
             self.roll.end_pass();
             state.open_senders_of(&self.extent, Opening::Done, false);
             self.open_feeds_if_done(state);
@@ -161,9 +178,11 @@ impl Drain {
             self.holders = state.shut_loans_of(&self.extent, false);
         }
         self.roll.review(state);
-        // Those that stayed shut when the others were opened have finished.
-        let is_open = |scope: &Scope| scope.id == self.id && scope.shut_since.is_none();
-        if self.roll.has_just_finished() && state.host.drains.iter().any(is_open) {
+    }
+
+    /// Opens those that stayed shut when the others were opened, if they have finished and all are not being shut again.
+    pub(super) fn open_stragglers(&mut self, state: &mut Whole<'_>) {
+        if self.roll.has_just_finished() {
             state.open_senders_of(&self.extent, Opening::Done, false);
         }
     }
@@ -227,7 +246,7 @@ pub(super) fn shut_some_senders_of(state: &mut State, extent: &Extent) {
     let (tick, mut slices) =
         (state.host.awake.div_duration_f64(TICK) as usize, peers.chunks(TENANTS_AT_ONCE));
     for &peer in slices.nth(tick % slices.len().max(1)).unwrap_or_default() {
-        state.ask_senders(peer, true, true);
+        state.ask_senders(peer, Shutting::All, false);
     }
 }
 

@@ -93,14 +93,22 @@ impl Remote {
         self.following()?.successor()
     }
 
-    /// Whether it would follow a move of its host, which has shut its session for one.
+    /// Whether it would follow a move of its host, which has begun to shut its session for one.
     pub(crate) fn is_leaving(&self) -> bool {
-        self.following().is_some_and(|it| it.may_follow()) && self.session.is_shut.load(SeqCst)
+        self.may_follow() && self.session.is_shutting()
     }
 
-    /// Whether that leaves it open for one-way messages.
+    fn may_follow(&self) -> bool {
+        self.following().is_some_and(|it| it.may_follow())
+    }
+
+    /// Whether its session is shut, and that leaves it open for one-way messages.
     pub(crate) fn is_spared(&self) -> bool {
-        self.is_leaving() && self.session.spares_followers.load(SeqCst) && !self.session.local.owed.has_cut()
+        let session = &self.session;
+        self.may_follow()
+            && session.is_shut.load(SeqCst)
+            && session.spares_followers.load(SeqCst)
+            && !session.local.owed.has_cut()
     }
 }
 
@@ -183,7 +191,7 @@ impl Cap {
         let end = self.end();
         let Kind::Remote(remote) = &end.0 else { return end.awaits_move().then(|| end.clone()) };
         let waits = |import: &Remote, neighbour: Option<&Arc<Session>>| {
-            import.is_leaving() && !neighbour.is_some_and(|it| it.is_shut.load(SeqCst))
+            import.is_leaving() && !neighbour.is_some_and(|it| it.is_shutting())
         };
         waits(remote, neighbour).then(|| {
             let ((promise, resolver), import) = (promise_of(&remote.session.local, None), remote.clone());
@@ -210,6 +218,10 @@ impl Cap {
 }
 
 impl Session {
+    fn is_shutting(&self) -> bool {
+        self.shuts_gifts.load(SeqCst) || self.is_shut.load(SeqCst)
+    }
+
     pub(crate) fn successors(&self, count: usize) -> Vec<(Cap, Responder)> {
         let twins = (count > 1).then(Arc::<Twins>::default);
         let twin = |place| twins.clone().map(|twins| Twin { twins, place });

@@ -79,7 +79,7 @@ fn asking_and_shutting_the_senders_take_steps_of_one_size_however_many_tenants_m
         let (vat, mut drain) = (net.nodes[HOST].vat.clone(), None);
         let mut longest = longest_step(|| drain = Some(vat.begin_move(Tenure::new(), &tenants)));
         let mut drain = drain.unwrap();
-        for _asks_then_shuts in 0..2 {
+        for _asks_then_shuts_gifts_then_all in 0..3 {
             net.flow();
             longest = longest.max(longest_step(|| (0..20).for_each(|_| _ = drain.poll())));
         }

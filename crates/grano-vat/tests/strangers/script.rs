@@ -10,7 +10,7 @@ use grano_vat::relay::{FarHost, Hearing, Lineup, Party};
 use grano_vat::wire::{
     Admission, After, Asked, Barrier, Beacon, Behalf, Body, CallOptions, Certificate, Content, Crossing,
     Descriptor, ExportId, Fault, Frame, GateName, GuardId, Marks, Note, Numbers, ObjectId, Packet, Pair,
-    PartyId, Pass, Queued, Quota, Ration, Target, Unsent, encode,
+    PartyId, Pass, Queued, Quota, Ration, Shutting, Target, Unsent, encode,
 };
 use grano_vat::{
     Call, Cap, Config, ErrorKind, Method, Payload, Quotas, Resolver, Responder, Servant, Time, turn,
@@ -67,7 +67,12 @@ impl Own {
     }
 
     fn describe(self, session: Pair, note: Option<Note>) -> Descriptor<'static> {
-        let (export, object, shuts, spares_followers) = (self.export(), self.object(), self.0 >= 248, true);
+        let (export, object, spares_followers) = (self.export(), self.object(), true);
+        let shuts = match self.0 {
+            ..240 => Shutting::Nothing,
+            240..248 => Shutting::Gifts,
+            248.. => Shutting::All,
+        };
         match self.0 {
             ..192 => Descriptor::SenderHosted { session, export, object, note },
             _ => Descriptor::FollowingHosted {
@@ -634,7 +639,11 @@ impl Play<'_> {
                 spares_followers: false,
                 session: session.pair(),
                 number: number.into(),
-                is_shut,
+                shuts: match (is_shut, number % 3) {
+                    (true, _) => Shutting::All,
+                    (false, 0) => Shutting::Gifts,
+                    (false, _) => Shutting::Nothing,
+                },
                 asks_facets: number % 2 == 1,
             },
             Step::Sent(session, number, unsent) => Frame::Sent {

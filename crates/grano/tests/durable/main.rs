@@ -9,6 +9,7 @@ mod feeders;
 mod files;
 mod following;
 mod forwards;
+mod gifts_first;
 mod grants;
 mod guarded_counts;
 mod handing_back;
