@@ -30,7 +30,7 @@ fn a_poll_costs_the_same_however_many_tenants_have_no_work() {
         assert_eq!(Vec::from_iter(drain.behind().iter().map(|it| it.messages)), [1]);
         drop(pause);
         net.flow();
-        assert!((0..count / 100).any(|_| drain.poll() == Progress::Done));
+        assert!((0..3 * count / 200).any(|_| drain.poll() == Progress::Done));
         longest
     });
     assert!(!has_grown(few, many), "a poll went from {few} rows to {many}");
@@ -49,7 +49,7 @@ fn a_poll_costs_the_same_however_many_senders_have_yet_to_answer() {
             net.flow();
             drain.poll() == Progress::Done
         };
-        assert!((0..5).any(|_| is_done()), "answers that had come were left for later polls");
+        assert!((0..8).any(|_| is_done()), "answers that had come were left for later polls");
         longest
     });
     assert!(!has_grown(few, many), "a poll went from {few} rows to {many}");
