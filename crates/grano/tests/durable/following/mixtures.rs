@@ -10,6 +10,7 @@ use super::*;
 use crate::drains::Worker;
 
 mod crowded;
+mod shared;
 
 #[derive(grano::Trace)]
 struct Pen(Ref<Diary>);
@@ -163,5 +164,18 @@ async fn followers_lose_nothing_whatever_holds_the_move_up_or_meets_it() -> Resu
         faults.extend(found);
     }
     assert!(faults.is_empty(), "{faults:#?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_that_is_accepted_behind_a_leaving_gate_is_lost_by_whatever_way_its_reference_came()
+-> Result<()> {
+    let (mut started, mut faults) = (0, Vec::new());
+    for seed in seeds("0..60") {
+        let (count, found) = shared::mix(seed).await?;
+        started += count;
+        faults.extend(found);
+    }
+    assert!(faults.is_empty() && started > 0, "{faults:#?}");
     Ok(())
 }
