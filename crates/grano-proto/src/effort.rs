@@ -77,6 +77,12 @@ impl<C> Counted<C> {
     }
 }
 
+impl<T> Counted<VecDeque<T>> {
+    pub fn newest_first(&self) -> impl Iterator<Item = &T> {
+        counted(self.0.iter().rev())
+    }
+}
+
 impl<C: IntoIterator> IntoIterator for Counted<C> {
     type Item = C::Item;
     type IntoIter = std::iter::Inspect<C::IntoIter, fn(&C::Item)>;

@@ -6,6 +6,7 @@
 use grano_wire::{Error, GateName, Limit, Lineage, Note, PublicKey, Time};
 
 use crate::ids::HoldId;
+use crate::session::gifts::OnItsWay;
 use crate::tab::Tab;
 
 /// The part of a [`Host`](crate::Host) that knows gates, under the same rules.
@@ -24,6 +25,9 @@ pub trait Gatekeeper {
 
     /// The peer of this node that shares through the gate, if that is known.
     fn sharer(gate: &Self::Gate) -> Option<PublicKey>;
+
+    /// Whether its maker is about to cut it, or has. See `steps::shutting_gates`.
+    fn is_gate_shut(&self, gate: &Self::Gate) -> bool;
 
     /// A term that has no end until it is first renewed.
     fn begin_term(&mut self) -> Self::Term;
@@ -87,4 +91,8 @@ pub struct Arrival<G> {
     pub giver_node: PublicKey,
     /// Pays for what the change takes.
     pub tab: Tab,
+    /// A promise for the changed reference is to take no one-way message.
+    pub is_shut: bool,
+    /// To be kept until the messages on such a promise have been queued.
+    pub on_its_way: Option<OnItsWay>,
 }

@@ -67,6 +67,7 @@ fn the_examples_are_what_a_node_writes() {
             is_echo: false,
             limits: Default::default(),
             token: 0,
+            is_shut: false,
         },
     });
     let gift = encode(&Descriptor::ThirdPartyHosted {

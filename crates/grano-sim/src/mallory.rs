@@ -215,6 +215,7 @@ impl Mallory {
             is_echo: rng.bool(),
             limits: Default::default(),
             token: 0,
+            is_shut: count == 2,
         }
     }
 

@@ -178,6 +178,8 @@ pub enum Crossing<'a> {
         limits: Bytes<'a>,
         /// A secret of the giver's, by which the host tells her claims from others'. It is zero if she makes none.
         token: u64,
+        /// One of the gates is shut for its maker's stop or move, so the reference takes no one-way message on its way.
+        is_shut: bool,
     },
     /// It has come back, and loses what the giver's own last crossing added.
     Back,

@@ -320,7 +320,7 @@ enums! {
     Descriptor<'a> {
         0 SenderHosted { session, export, object, note },
         2 ThirdPartyHosted { certificate, node, hints, host, marks, beacon },
-        6 FollowingHosted { session, export, object, note, name, shuts, spares_followers },
+        6 FollowingHosted { session, export, object, note, name, shuts, is_gated, spares_followers },
     }
     Crossing<'a> { 0 None, }
     Behalf { 0 Own, 4 Method, }
@@ -410,7 +410,7 @@ mod tests {
         for (note, crossing) in [(None, Crossing::None), (NOTE, Crossing::Back)] {
             assert_same!(Descriptor: Descriptor::SenderHosted { session: SESSION, export, object, note: note.clone() });
             assert_same!(Descriptor: Descriptor::ThirdPartyHosted { certificate: 1, node: KEY, hints: "a:1", host: PublicKey([8; 32]), marks: Marks::new(note.clone(), &[]), beacon: note.as_ref().map(|_| Beacon([2; 32])) });
-            assert_same!(Descriptor: Descriptor::FollowingHosted { session: SESSION, export, object, note: note.clone(), name: ObjectId(9), shuts: Shutting::All, spares_followers: false });
+            assert_same!(Descriptor: Descriptor::FollowingHosted { session: SESSION, export, object, note: note.clone(), name: ObjectId(9), is_gated: true, shuts: Shutting::All, spares_followers: false });
             assert_same!(Certificate: Certificate { link: 1, export, object, barrier, recipient: KEY, gift: 6, expiry: Time(7), is_shut: true, crossing: crossing.clone() });
         }
         assert_same!(Redemption: Redemption { certificate: some, signature, path: b"p"[..].into() });

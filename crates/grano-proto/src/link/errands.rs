@@ -11,6 +11,7 @@ use crate::ids::{Import, LinkId, LinkKey, PeerId, SessionId};
 use crate::link::log::Urgency;
 use crate::link::reach::Reach;
 use crate::link::references::Reference;
+use crate::session::gifts::OnItsWay;
 
 pub type Errands<H> = VecDeque<Errand<H>>;
 
@@ -30,7 +31,7 @@ pub enum Errand<H: Host> {
     /// At the host, from the recipient's link to the worker that owns the giver's.
     Examine(Presented, Vec<u8>),
     /// At the host, from the giver's link to the recipient's.
-    Give { session: SessionId, question: u64, result: Result<H::Cap> },
+    Give { session: SessionId, question: u64, result: Result<H::Cap>, on_its_way: Option<OnItsWay> },
     /// From the link on which a gate was named to its maker's.
     Hold(Box<AskMaker<H::Gate>>),
 }

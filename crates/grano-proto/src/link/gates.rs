@@ -43,11 +43,21 @@ pub struct Loans<G: Gatekeeper> {
     pub all_end: Time,
 }
 
+/// A gate that was named on this link.
+pub struct Kept<G: Gatekeeper> {
+    /// It may be asked for until then.
+    pub until: Time,
+    pub gate: G::Gate,
+    /// The one that pays.
+    pub session: SessionSlot,
+    /// An import of that session was to gain it, and gave its recipient an open reference.
+    pub opens: bool,
+}
+
 pub struct Gates<G: Gatekeeper> {
     pub holds: Holds<G>,
     pub loans: Loans<G>,
-    /// Gates that were named on this link, until when they may be asked for, and the session that pays.
-    pub kept: Deque<(Time, G::Gate, SessionSlot)>,
+    pub kept: Deque<Kept<G>>,
     /// Gates that are held on the other side's word, which its next certificates are likely to name too, and
     /// revoked ones that it held.
     pub named: Deque<(Time, G::Gate, Charge)>,

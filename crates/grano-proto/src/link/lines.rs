@@ -10,6 +10,7 @@ use crate::host::{Hand, Host};
 use crate::ids::{Lane, SessionId, SessionSlot};
 use crate::link::arrivals::Arrivals;
 use crate::receipt::Receipt;
+use crate::session::gifts::OnItsWay;
 use crate::slab::{Hasher, Map};
 
 /// What arriving messages line up for.
@@ -40,7 +41,7 @@ pub struct Arrived<H: Host> {
 /// Who is waiting for the giver's earlier messages to an object.
 pub enum Recipient<H: Host> {
     /// Its session may be on another link.
-    Redemption { session: SessionId, question: u64 },
+    Redemption { session: SessionId, question: u64, on_its_way: Option<OnItsWay> },
     /// The object was passed back to this node.
     Home(H::Caller),
 }

@@ -1,6 +1,7 @@
 //! The sessions of a link that a stop or a move is asking after, at either end.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use grano_wire::{ExportId, ObjectId, Time};
@@ -8,6 +9,7 @@ use grano_wire::{ExportId, ObjectId, Time};
 use crate::effort::Sorted;
 use crate::host::ShutFeeds;
 use crate::ids::{SessionId, SessionSlot};
+use crate::session::gifts::OnItsWay;
 
 /// The host's side of one.
 pub struct Asking {
@@ -118,6 +120,25 @@ pub struct GatedLane {
     pub answers_until: Time,
 }
 
+/// A giver's wait for the recipients of a session's open hand-offs.
+pub struct Recount {
+    /// The latest expiry among those, if any has a certificate.
+    pub last: Option<Time>,
+    /// As in [`Shut`].
+    pub waiting: BTreeMap<ObjectId, u32>,
+    pub until: Time,
+    /// The question that is on its way.
+    pub asked: Option<(u64, RangeInclusive<Time>)>,
+}
+
+/// The host's answer to one, which waits for the hand-offs that it counts.
+#[derive(Default)]
+pub struct Counted {
+    pub number: u64,
+    pub count: u64,
+    pub on_their_way: Vec<OnItsWay>,
+}
+
 #[derive(Default)]
 pub struct Shutters {
     /// Each entry of these three is a row of its session.
@@ -133,6 +154,8 @@ pub struct Shutters {
     pub gated_lanes: Sorted<ExportId, GatedLane>,
     pub asking_lanes: Sorted<FacetLane, AskingLane>,
     pub shut_lanes: Sorted<FacetLane, ShutLane>,
+    pub recounts: Sorted<SessionId, Recount>,
+    pub counted: Sorted<SessionId, Counted>,
     /// The slot from which exports have yet to be looked at for the untold, and whether a chore is at it.
     pub untold_from: Option<u32>,
     /// The sessions that it has passed over, since their forwards may yet start.
@@ -148,6 +171,8 @@ impl Shutters {
             && self.census.is_none()
             && self.gated_lanes.is_empty()
             && self.shut_lanes.is_empty()
+            && self.recounts.is_empty()
+            && self.counted.is_empty()
             && self.untold_from.is_none()
     }
 

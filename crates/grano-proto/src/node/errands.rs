@@ -65,8 +65,9 @@ impl<H: Host> Endpoint<H> {
                 let worker = self.worker();
                 self.host.wake(worker);
             }
-            Errand::Give { session, question, result } => {
-                _ = self.on(session.link, |link| link.answer_redemption(session, question, result))
+            Errand::Give { session, question, result, on_its_way } => {
+                _ = self
+                    .on(session.link, |link| link.answer_redemption(session, question, result, on_its_way))
             }
             Errand::Hold(ask) => self.ask_maker(*ask),
         }

@@ -4,6 +4,7 @@ use grano_wire::{Asked, Behalf, ObjectId};
 
 use crate::host::Host;
 use crate::ids::SessionSlot;
+use crate::session::gifts::OnItsWay;
 
 pub struct Answer<H: Host> {
     pub session: SessionSlot,
@@ -20,6 +21,8 @@ pub struct Answer<H: Host> {
     pub is_orphan: bool,
     /// It redeems an open certificate, on which one-way messages may have been accepted.
     pub is_open_redemption: bool,
+    /// Present once such a certificate has been honoured.
+    pub on_its_way: Option<OnItsWay>,
     /// A one-way message is piped on it, which no stop or move has counted.
     pub has_uncounted: bool,
     /// What its caller takes of parts, and whether any has been written.

@@ -4,6 +4,8 @@
 //! redeemed is forgotten.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use grano_wire::{ObjectId, Time};
 use smallvec::SmallVec;
@@ -20,6 +22,18 @@ pub struct Gifts {
     pub redeemed: Periods,
     /// How many hand-offs of each import wait behind our messages, and have no certificate yet.
     pub waiting: BTreeMap<ObjectId, u32>,
+    /// What the other side has handed on since its last recount.
+    pub on_their_way: Option<OnItsWay>,
+}
+
+/// An open hand-off that has reached its host, until its recipient has the object. See `steps::recounting`.
+#[derive(Clone, Default)]
+pub struct OnItsWay(Arc<()>);
+
+impl OnItsWay {
+    pub(crate) fn has_others(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
 }
 
 /// In rising order. Most sessions have one, and none has more than a certificate lasts.
@@ -49,12 +63,22 @@ impl Periods {
         *period = (period.0.saturating_add(1), now);
     }
 
+    /// The count of the periods that these expiries are in.
+    pub fn sum(&self, expiries: &RangeInclusive<Time>) -> u64 {
+        let periods = expiries.start().0 >> PERIOD_SHIFT..=expiries.end().0 >> PERIOD_SHIFT;
+        self.0.iter().filter(|it| periods.contains(&it.0)).map(|&(_, (count, _))| u64::from(count)).sum()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (Time, u32, Time)> {
         self.0.iter().map(|&(period, (count, time))| (Time(period << PERIOD_SHIFT), count, time))
     }
 }
 
 impl Gifts {
+    pub fn set_out(&mut self) -> OnItsWay {
+        self.on_their_way.get_or_insert_default().clone()
+    }
+
     /// Present if a recipient has yet to come.
     pub fn awaited_until(&self, now: Time) -> Option<Time> {
         let redeemed = |period| self.redeemed.find(period).map_or(0, |place| self.redeemed.0[place].1.0);

@@ -1,5 +1,7 @@
 //! Changing a reference's gates as it is passed on. The giver names them, and the host puts them on.
 
+use std::time::Duration;
+
 use grano_wire::{
     Crossing, Error, Limit, MAX_MAKER_HINTS, MAX_NAMED_GATES, MAX_NOTED_BYTES, MAX_ROLE_BYTES, MAX_ROLES,
     NamedGate, PublicKey, Result, each, put,
@@ -10,6 +12,7 @@ use crate::config::drift;
 use crate::gatekeeper::{Arrival, Change, Named, Outward};
 use crate::host::Host;
 use crate::ids::{Import, LinkKey, SessionSlot};
+use crate::link::gates::Kept;
 use crate::link::state::Link;
 use crate::rules::Rule;
 use crate::shared::Shared;
@@ -65,7 +68,8 @@ impl<H: Host> Link<H> {
             Some(Change::Back) => return Crossing::Back,
             Some(Change::Out(outward)) => outward,
         };
-        self.name_gates(s, gates, run);
+        let is_shut = self.gains_shut_gate(change);
+        self.name_gates(s, gates, !is_shut, run);
         let named = run.len();
         limits.iter().for_each(|&limit| put(&self.as_theirs(limit), run));
         let (gates, limits) = run.split_at(named);
@@ -75,6 +79,7 @@ impl<H: Host> Link<H> {
             is_echo: *is_echo,
             limits: limits.into(),
             token: *token,
+            is_shut,
         }
     }
 
@@ -90,14 +95,36 @@ impl<H: Host> Link<H> {
     }
 
     /// Names gates to the remote peer of session `s`, and keeps them until its node has had time to ask about them.
-    pub(crate) fn name_gates(&mut self, s: SessionSlot, gates: &Named<H::Gate>, run: &mut Vec<u8>) {
+    /// See [`Kept::opens`].
+    pub(crate) fn name_gates(
+        &mut self,
+        s: SessionSlot,
+        gates: &Named<H::Gate>,
+        opens: bool,
+        run: &mut Vec<u8>,
+    ) {
         write_gates(&self.node, gates, Some(self.id.key), run);
-        let lifetime = self.terms.map_or(self.node.config.cert_ttl, |terms| terms.cert_ttl);
-        let until = self.host.now() + lifetime + drift(lifetime);
-        for (_, gate) in gates.iter().filter(|_| Rule::KeepNamedGates.holds()) {
-            self.gates.kept.push_back((until, gate.clone(), s));
-            self.add_row(s, Resource::Crossings);
+        self.keep_gates(s, gates, opens);
+    }
+
+    /// For a hand-off that must wait, and will name them. Its recipient has a promise for it meanwhile.
+    pub(crate) fn keep_gained_gates(&mut self, s: SessionSlot, change: Option<&Change<H::Gate>>) {
+        if let Some(Change::Out(outward)) = change {
+            self.keep_gates(s, &outward.gates, !self.gains_shut_gate(change));
         }
+    }
+
+    fn keep_gates(&mut self, session: SessionSlot, gates: &Named<H::Gate>, opens: bool) {
+        let until = self.host.now() + self.keeps_gates_for();
+        for (_, gate) in gates.iter().filter(|_| Rule::KeepNamedGates.holds()) {
+            self.gates.kept.push_back(Kept { until, gate: gate.clone(), session, opens });
+            self.add_row(session, Resource::Crossings);
+        }
+    }
+
+    pub(crate) fn keeps_gates_for(&self) -> Duration {
+        let lifetime = self.terms.map_or(self.node.config.cert_ttl, |terms| terms.cert_ttl);
+        lifetime + drift(lifetime)
     }
 
     pub(crate) fn noted_guards(&mut self, import: Import, run: &[u8]) -> Result<Named<H::Gate>> {
@@ -113,6 +140,7 @@ impl<H: Host> Link<H> {
         is_for_host: bool,
     ) -> Result<Option<Box<Arrival<H::Gate>>>> {
         let remote = self.sessions[giver].parties.remote;
+        let is_shut = matches!(crossing, Crossing::Out { is_shut: true, .. });
         let change = match crossing {
             Crossing::None => return Ok(None),
             Crossing::Back => Change::Back,
@@ -124,7 +152,7 @@ impl<H: Host> Link<H> {
             Crossing::Out { note: Some(note), .. } if note.gate_bytes() > MAX_NOTED_BYTES => {
                 return Err(Error::refused("a hand-off's note is too long"));
             }
-            Crossing::Out { gates, note, is_echo, limits, token } => Change::Out(Outward {
+            Crossing::Out { gates, note, is_echo, limits, token, .. } => Change::Out(Outward {
                 limits: read_limits(limits)?,
                 gates: self.read_gates(*self.names.key(remote), gates)?,
                 note,
@@ -133,7 +161,8 @@ impl<H: Host> Link<H> {
             }),
         };
         let giver = *self.names.key(remote);
-        Ok(Some(Box::new(Arrival { change, giver, giver_node: self.remote, tab: self.gates.tabs.of(giver) })))
+        let (giver_node, tab) = (self.remote, self.gates.tabs.of(giver));
+        Ok(Some(Box::new(Arrival { change, giver, giver_node, tab, is_shut, on_its_way: None })))
     }
 
     pub(crate) fn read_gates(&mut self, sharer: PublicKey, run: &[u8]) -> Result<Named<H::Gate>> {

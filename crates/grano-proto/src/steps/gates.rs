@@ -56,8 +56,8 @@ impl<H: Host> Link<H> {
         while named.pop_front_if(|(until, ..)| *until <= now).is_some() {
             slice.row()?;
         }
-        while let Some((.., s)) = self.gates.kept.pop_front_if(|(until, ..)| *until <= now) {
-            self.remove_row(s, Resource::Crossings);
+        while let Some(kept) = self.gates.kept.pop_front_if(|it| it.until <= now) {
+            self.remove_row(kept.session, Resource::Crossings);
             slice.row()?;
         }
         Ok(())
@@ -224,6 +224,7 @@ impl<H: Host> Link<H> {
             return;
         }
         let now = self.host.now();
+        let is_shut = self.shut_new_loan(loan.1);
         let (theirs, left) = (self.lease.their_clock(now), expires - now);
         let until = (expires != Time::NEVER).then(|| theirs + (left - drift(left)));
         self.write(
@@ -233,7 +234,7 @@ impl<H: Host> Link<H> {
                 voucher: voucher.into(),
                 lineage: lineage.to_bytes()[..].into(),
             },
-            false,
+            is_shut,
             Some(Urgency::Urgent),
         );
     }

@@ -50,6 +50,7 @@ impl<H: Host> Link<H> {
         let (lane, change) = (self.lane_of(import)?, outward.take().map(Change::Out));
         self.clear_lane_for_share(lane);
         if !has_waited && self.must_pass_in_turn(lane, u64::MAX) {
+            self.keep_gained_gates(lane.session, change.as_ref());
             *reference = Reference::Behind(import);
             return Ok(());
         }
@@ -93,6 +94,8 @@ impl<H: Host> Link<H> {
         }
         self.totals.certificates_issued += 1;
         let Import { export, object, .. } = import;
+        let is_gated =
+            matches!(crossing, Crossing::Out { is_shut: true, .. }) || self.is_gated_shut(lane, export);
         Ok(Certificate {
             link: terms.nonce,
             export,
@@ -101,7 +104,7 @@ impl<H: Host> Link<H> {
             recipient,
             gift: self.host.random(),
             expiry,
-            is_shut: self.count_certificate(lane.session, expiry, has_waited, now),
+            is_shut: self.count_certificate(lane.session, expiry, is_gated, has_waited, now),
             crossing,
         })
     }
@@ -132,7 +135,7 @@ impl<H: Host> Link<H> {
         let admitted = self.accounts.admit(giver.peer, Resource::Certificates, 0);
         let host = *self.names.key(host);
         let s = admitted.and_then(|()| self.session_with(to, host)).and_then(|s| match &change {
-            Some(Change::Out(outward)) => self.admit_crossings(s, outward.gates.len()).map(|()| s),
+            Some(Change::Out(outward)) => self.admit_crossings(lane.session, outward.gates.len()).map(|()| s),
             _ => Ok(s),
         });
         let s = match s {
@@ -141,11 +144,14 @@ impl<H: Host> Link<H> {
         };
         let note = self.note_after(import, change.as_ref()).map(|note| (identity, note));
         let may_pipe = guards.is_empty();
-        let (promise, resolver) =
-            self.promise_gift(s, Promised::Gift { note, is_shut: self.are_gifts_shut(lane.session) }, guards);
+        let is_shut = self.are_gifts_shut(lane.session)
+            || self.is_gated_shut(lane, import.export)
+            || self.gains_shut_gate(change.as_ref());
+        let (promise, resolver) = self.promise_gift(s, Promised::Gift { note, is_shut }, guards);
         self.sessions.hold(s);
         let hand_over = HandOver { import, _target: cap.clone(), change, to: self.sessions.id(s), resolver };
         if self.must_pass_in_turn(lane, u64::MAX) {
+            self.keep_gained_gates(lane.session, hand_over.change.as_ref());
             self.pass_in_turn(lane, Waiter::HandOver(Box::new(hand_over)));
         } else if let Some(question) = self.finish_hand_over(hand_over, false).filter(|_| may_pipe) {
             self.host.route(&promise, &self.sessions[s].shared, question);
@@ -161,7 +167,8 @@ impl<H: Host> Link<H> {
         let (session, mut gates) = (&self.sessions[s], Vec::new());
         let failure = session.failure().cloned();
         let recipient = *self.names.key(session.parties.local);
-        let crossing = self.write_crossing(s, change.as_ref(), &mut gates);
+        let giver = self.sessions.find(import.session).unwrap_or(s);
+        let crossing = self.write_crossing(giver, change.as_ref(), &mut gates);
         match failure.map_or_else(|| self.certify(import, recipient, crossing, has_waited), Err) {
             Err(error) => {
                 self.host.complete(resolver, Err(error), None);

@@ -15,6 +15,7 @@ use crate::link::lines::{Passing, Recipient};
 use crate::link::state::Link;
 use crate::redeeming::{GiftRefusal, GiftRequest};
 use crate::rules::{Rule, mark};
+use crate::session::gifts::OnItsWay;
 
 pub(crate) fn refuse(why: &'static str) -> Error {
     mark(why);
@@ -44,8 +45,17 @@ impl<H: Host> Link<H> {
     }
 
     /// Ends a recipient's wait, or leaves it to wait for the makers of the object's new gates.
-    pub(crate) fn answer_redemption(&mut self, session: SessionId, question: u64, result: Result<H::Cap>) {
+    pub(crate) fn answer_redemption(
+        &mut self,
+        session: SessionId,
+        question: u64,
+        result: Result<H::Cap>,
+        on_its_way: Option<OnItsWay>,
+    ) {
         let Some(s) = self.sessions.live(session) else { return };
+        if let Some(answer) = self.answers.get_mut(question) {
+            answer.on_its_way = on_its_way;
+        }
         match result {
             // Answering with a promise would decline what is piped on the redemption.
             Ok(promise) if H::object_id(&promise).is_none() => {
@@ -127,11 +137,14 @@ impl<H: Host> Link<H> {
         request.redeem(now, || self.certificates.spent.spend(gift, expiry)).map_err(keep_back)?;
         self.totals.certificates_redeemed += 1;
         let (lane, cap) = self.exported_object(export).expect("just found");
-        if !is_shut {
-            self.sessions[lane.session].gifts.get_or_insert_default().redeemed.count(expiry, now);
-        }
+        let on_its_way = (!is_shut).then(|| {
+            let gifts = self.sessions[lane.session].gifts.get_or_insert_default();
+            gifts.redeemed.count(expiry, now);
+            gifts.set_out()
+        });
         let arrival = self.read_crossing(lane.session, crossing.clone(), false)?;
-        let recipient = Recipient::Redemption { session: claim.session, question: claim.question };
+        let recipient =
+            Recipient::Redemption { session: claim.session, question: claim.question, on_its_way };
         if self.pass_barrier(lane, barrier, recipient.hand())? {
             let result = self.cross_barrier(lane.session, cap, arrival, recipient.hand());
             self.give(recipient, result);
@@ -166,14 +179,18 @@ impl<H: Host> Link<H> {
         let (lane, cap) =
             exported.ok_or_else(|| refuse("a reference that was passed back names no export"))?;
         let is_for_host = self.sessions[lane.session].peer == self.sessions[s].peer;
-        let arrival = self.read_crossing(lane.session, crossing, is_for_host)?;
+        let mut arrival = self.read_crossing(lane.session, crossing, is_for_host)?;
+        let is_shut = arrival.as_ref().is_some_and(|it| it.is_shut);
+        if let Some(arrival) = arrival.as_mut().filter(|_| !is_shut) {
+            arrival.on_its_way = Some(self.sessions[lane.session].gifts.get_or_insert_default().set_out());
+        }
         // An object that gains gates may arrive as a promise, in which the host could not see it.
         let recipient = if arrival.is_some() { Hand::ThisNode } else { recipient };
         let cap = if self.pass_barrier(lane, barrier, recipient)? {
             self.cross_barrier(lane.session, cap, arrival, recipient)?
         } else {
             self.admit_promise(lane.session)?;
-            let (promise, resolver) = self.host.promise(Promised::Barrier);
+            let (promise, resolver) = self.host.promise(Promised::Barrier { is_shut });
             let (recipient, expiry) = (Recipient::Home(resolver), self.barrier_expiry(self.host.now()));
             self.await_barrier(lane, barrier, Passing { cap, arrival, recipient, expiry });
             promise
@@ -210,8 +227,8 @@ impl<H: Host> Link<H> {
     pub(crate) fn give(&mut self, recipient: Recipient<H>, result: Result<H::Cap>) {
         match recipient {
             Recipient::Home(resolver) => self.host.complete(resolver, result.map(Payload::of_cap), None),
-            Recipient::Redemption { session, question } => {
-                self.errands.push_back(Errand::Give { session, question, result })
+            Recipient::Redemption { session, question, on_its_way } => {
+                self.errands.push_back(Errand::Give { session, question, result, on_its_way })
             }
         }
     }

@@ -67,7 +67,7 @@ impl<H: Host> Link<H> {
             gates.loans.closing.front().map(|it| it.0),
             (!gates.loans.rows.is_empty()).then_some(gates.loans.all_end),
             gates.named.front().map(|it| it.0),
-            gates.kept.front().map(|it| it.0),
+            gates.kept.front().map(|it| it.until),
         ];
         Some(times.into_iter().flatten().fold(Time::NEVER, Time::min))
     }

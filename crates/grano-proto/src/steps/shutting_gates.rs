@@ -1,14 +1,18 @@
 //! Passing a Shut on to the nodes that hold a leaving peer's gates. Its cut ends the references behind those too.
 //!
 //! A holder shuts the lane of each export that is behind such a gate. Their senders' other references go on working.
+//!
+//! Being shut travels wherever the gate does: in an export's descriptor, in a crossing that names it, in a
+//! certificate for either, and with a loan. So nothing behind it is born open, and `recounting` waits for what was.
 
 use std::task::Poll;
 use std::time::Duration;
 
-use grano_wire::{ExportId, Frame, PublicKey, Time};
+use grano_wire::{ExportId, Frame, ObjectId, PublicKey, Time};
 
+use crate::gatekeeper::Change;
 use crate::host::Host;
-use crate::ids::{HoldId, Lane, LinkId};
+use crate::ids::{HoldId, Lane, LinkId, SessionId};
 use crate::link::shutters::{AskingHolder, FacetLane, GatedLane};
 use crate::link::state::Link;
 use crate::steps::shutting_lanes::MOST_HOPS;
@@ -28,12 +32,25 @@ pub struct AwaitedHolder {
     pub sharer: Option<PublicKey>,
 }
 
+impl FacetLane {
+    pub(crate) fn gated(session: SessionId, object: ObjectId, export: ExportId) -> FacetLane {
+        FacetLane { session, object, hops: GATE_HOPS, only: Some(export) }
+    }
+}
+
+/// Whoever passes an import on through a gate, which may be her own or a held one.
+impl<H: Host> Link<H> {
+    #[inline]
+    pub(crate) fn gains_shut_gate(&self, change: Option<&Change<H::Gate>>) -> bool {
+        matches!(change, Some(Change::Out(it)) if it.gates.iter().any(|(_, gate)| self.host.is_gate_shut(gate)))
+    }
+}
+
 /// The maker.
 impl<H: Host> Link<H> {
-    /// Shuts the loans whose gates are `to_shut`, and opens the others. Returns those of `is_meant` that are awaited.
+    /// Shuts the loans whose gates are shut, and opens the others. Returns those of `is_meant` that are awaited.
     pub(crate) fn shut_loans(
         &mut self,
-        to_shut: &impl Fn(&H::Gate) -> bool,
         is_meant: &impl Fn(&H::Gate) -> bool,
         anew: bool,
     ) -> Vec<AwaitedHolder> {
@@ -42,7 +59,7 @@ impl<H: Host> Link<H> {
         }
         let loans = Vec::from_iter(self.gates.loans.rows.iter().map(|(&hold, (loan, _))| {
             let gate = H::lent(loan);
-            (hold, to_shut(gate), is_meant(gate), H::sharer(gate))
+            (hold, self.host.is_gate_shut(gate), is_meant(gate), H::sharer(gate))
         }));
         let (mut earlier, mut awaited) = (std::mem::take(&mut self.shutters.asking_holders), Vec::new());
         for (hold, is_shut, is_meant, sharer) in loans {
@@ -59,6 +76,17 @@ impl<H: Host> Link<H> {
             self.shutters.asking_holders.insert(hold, asking);
         }
         awaited
+    }
+
+    /// Ahead of an Open. Returns whether that must follow a ShutGate.
+    pub(crate) fn shut_new_loan(&mut self, hold: u64) -> bool {
+        let is_shut = self.host.is_gate_shut(H::lent(&self.gates.loans.rows[&hold].0));
+        if is_shut && !self.shutters.asking_holders.contains_key(&hold) {
+            let number = self.take_number();
+            self.tell(&Frame::ShutGate { hold, number, is_shut });
+            self.shutters.asking_holders.insert(hold, AskingHolder { number, is_done: true });
+        }
+        is_shut
     }
 
     pub(crate) fn on_gate_sent(&mut self, hold: u64, number: u64, is_done: bool) {
@@ -95,11 +123,20 @@ impl<H: Host> Link<H> {
         was_open: bool,
     ) {
         if self.is_open() && !self.shutters.gated_lanes.contains_key(&export) {
-            let lane =
-                FacetLane { session: self.sessions.id(s), object, hops: GATE_HOPS, only: Some(export) };
+            let lane = FacetLane::gated(self.sessions.id(s), object, export);
             let answers_until = self.host.now() + FOR_ANSWERS;
             self.shutters.gated_lanes.insert(export, GatedLane { lane, is_awaited: was_open, answers_until });
             self.shut_lane(lane);
+        }
+    }
+
+    /// Behind the answer to an open certificate. Its recipient has accepted messages until then.
+    #[cold]
+    pub(crate) fn await_recipient(&mut self, export: ExportId) {
+        if let Some(it) = self.shutters.gated_lanes.get_mut(&export) {
+            let lane = it.lane;
+            it.is_awaited = true;
+            self.ask_lane_again(lane);
         }
     }
 

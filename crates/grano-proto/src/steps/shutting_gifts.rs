@@ -33,18 +33,23 @@ impl<H: Host> Link<H> {
 
     /// Counts a new certificate if it is open, and returns whether it is shut. One that `has_waited` stands for a
     /// promise on which messages may have been accepted, so it is open while the host can still be told of it.
-    /// So is one that may have waited for a save.
+    /// So is one that may have waited for a save. One that `is_gated` leads behind a shut gate.
     #[inline]
     pub(crate) fn count_certificate(
         &mut self,
         s: SessionSlot,
         expiry: Time,
+        is_gated: bool,
         has_waited: bool,
         now: Time,
     ) -> bool {
         let may_have_waited = || has_waited || H::unsent(&self.sessions[s].shared) > 0;
         let has_told = || self.shutters.shut.get(&s).is_some_and(|it| it.has_told);
-        let is_shut = self.are_gifts_shut(s) && (has_told() || !may_have_waited());
+        let is_shut = match self.are_gifts_shut(s) {
+            true => has_told() || !may_have_waited(),
+            false => is_gated,
+        };
+        let is_shut = is_shut && !(is_gated && has_waited && self.add_to_recount(s, expiry));
         if !is_shut {
             self.sessions[s].gifts.get_or_insert_default().made.count(expiry, now);
         }
@@ -59,6 +64,8 @@ impl<H: Host> Link<H> {
     pub(crate) fn end_waiting_gift(&mut self, Lane { session: s, object }: Lane) {
         self.sessions[s].gifts.iter_mut().for_each(|gifts| count_down(&mut gifts.waiting, object));
         self.shutters.shut.get_mut(&s).into_iter().for_each(|shut| count_down(&mut shut.waiting, object));
+        let recount = self.shutters.recounts.get_mut(&self.sessions.id(s));
+        recount.into_iter().for_each(|it| count_down(&mut it.waiting, object));
     }
 
     pub(crate) fn say_gave(&mut self, s: SessionSlot) {

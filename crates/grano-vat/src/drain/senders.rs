@@ -33,7 +33,8 @@ impl Drain {
             let tenants =
                 peers.iter().filter(|_| !self.extent.is_stop()).filter_map(|&it| state.host.live_peer(it));
             let feeds = tenants.map(|tenant| Fed::Tenant(tenant, self.extent.clone()).shut(MOST_HOPS));
-            let feeds = feeds.filter(|it| it.are_awaited.is_some()).collect();
+            let recipients = state.host.vat().await_recipients_of(&self.extent);
+            let feeds = feeds.chain([recipients]).filter(|it| it.are_awaited.is_some()).collect();
             let lanes =
                 self.extent.tenure().map(|it| state.host.vat().shut_neighbours_lanes(it, &self.extent));
             // A stop that has no successor hands its ledgers over all the same.

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use grano_proto::{AwaitedHolder, HoldId, LinkId, ShutFeeds, Stake};
+use grano_proto::{AwaitedHolder, HoldId, LinkId, SessionId, ShutFeeds, Stake};
 
 use crate::cap::Cap;
 use crate::gate::tenure::Tenure;
@@ -26,6 +26,9 @@ pub(crate) struct ThroughGates(Gates);
 
 /// The held gates that are shut. It is present while a task attends to them.
 pub(crate) type ShutGates = Option<BTreeMap<HoldId, ShutGate>>;
+
+/// The sessions whose recipients are awaited, each with the addresses of the gates that those were to get.
+type Givers = BTreeMap<SessionId, BTreeSet<usize>>;
 
 pub(crate) struct ShutGate {
     gate: Weak<Gate>,
@@ -45,21 +48,19 @@ impl Whole<'_> {
         if !extent.is_stop() && !extent.reaches_elsewhere() {
             return BTreeSet::new();
         }
-        let shutting = self.host.drains.iter().filter(|it| it.shuts_feeds);
-        let (extents, now) = (Vec::from_iter(shutting.map(|it| it.extent.clone())), self.host.last_seen);
-        // One whose cut has been made stays shut until it is closed.
-        let to_shut = |gate: &Arc<Gate>| {
-            extents.iter().any(|it| it.closes(gate)) || gate.tenures().any(|it| it.is_ended())
-        };
-        self.shut_loans(
-            to_shut,
-            |gate| extent.closes(gate) && !gate.is_closed() && !gate.has_failed(now),
-            anew,
-        )
+        let now = self.host.last_seen;
+        self.shut_loans(|gate| extent.closes(gate) && !gate.is_closed() && !gate.has_failed(now), anew)
     }
 }
 
 impl Tables {
+    /// For one of this node's own. One whose cut has been made stays shut until it is closed.
+    #[inline]
+    pub(crate) fn has_shut(&self, gate: &Gate) -> bool {
+        self.drains.iter().any(|it| it.shuts_feeds && it.extent.closes(gate))
+            || gate.tenures().any(|it| it.is_ended())
+    }
+
     /// Whether a new loan of this gate must wait, since a drain would not hear of what was sent through it.
     pub(crate) fn has_stopped_lending(&self, gate: &Gate) -> bool {
         self.drains.iter().any(|it| it.has_asked_last && it.extent.closes(gate))
@@ -105,6 +106,38 @@ impl Vat {
         ShutFeeds { are_awaited: Some(are_awaited) }
     }
 
+    /// Waits for those who have lately been handed another node's object through the gates that `extent` has just shut.
+    pub(super) fn await_recipients_of(self: &Arc<Self>, extent: &Arc<Extent>) -> ShutFeeds {
+        if !(extent.reaches_elsewhere() || extent.is_stop() && !self.gate_names.lock().is_empty()) {
+            return ShutFeeds::default();
+        }
+        let are_awaited = Arc::new(AtomicBool::new(true));
+        let (vat, extent, told) = (self.clone(), extent.clone(), are_awaited.clone());
+        let waiting = async move {
+            let mut givers = vat.await_recipients_through(|gate| !gate.is_held() && extent.closes(gate));
+            while vat.review_givers(&mut givers) {
+                vat.sleep_until(vat.now() + REVIEW).await;
+            }
+            told.store(false, SeqCst);
+        };
+        self.spawn(waiting).detach();
+        ShutFeeds { are_awaited: Some(are_awaited) }
+    }
+
+    fn await_recipients_through(&self, is_meant: impl Fn(&Arc<Gate>) -> bool) -> Givers {
+        let (mut givers, found) = (Givers::new(), self.lock().await_recipients_through(is_meant));
+        for (gate, session) in found {
+            givers.entry(session).or_default().insert(Arc::as_ptr(&gate).addr());
+        }
+        givers
+    }
+
+    /// Returns whether any is left.
+    fn review_givers(&self, givers: &mut Givers) -> bool {
+        givers.retain(|&session, _| self.lock().is_recounting(session));
+        !givers.is_empty()
+    }
+
     async fn shut_gated_lanes(&self) {
         let mut go_on = self.lock().shut_gated_lanes();
         while go_on(&mut self.lock()) {
@@ -148,43 +181,51 @@ impl Vat {
     }
 
     async fn keep_gates_shut(self: Arc<Self>) {
+        let mut givers = Givers::new();
         loop {
-            let (has_first, again) = self.take_new_shut_gates();
-            if has_first {
+            let (new, again) = self.take_new_shut_gates();
+            if !new.is_empty() {
+                for (session, gates) in
+                    self.await_recipients_through(|it| new.contains(&Arc::as_ptr(it).addr()))
+                {
+                    givers.entry(session).or_default().extend(gates);
+                }
                 self.shut_gated_lanes().await;
             }
             if !again.is_empty() {
                 let maker = |gate: &Arc<Gate>| again.get(&Arc::as_ptr(gate).addr()).copied();
                 self.lock().await_gated_lanes_again(|it| it.gates().iter().filter_map(maker).collect());
             }
-            if !self.review_shut_gates() {
+            self.review_givers(&mut givers);
+            if !self.review_shut_gates(&givers) {
                 return;
             }
             self.sleep_until(self.now() + REVIEW).await;
         }
     }
 
-    /// Returns whether there are lanes to look for, and the maker of each gate that has been asked after again.
-    fn take_new_shut_gates(&self) -> (bool, BTreeMap<usize, LinkId>) {
-        let (mut shut, mut has_first, mut again) = (self.shut_gates.lock(), false, BTreeMap::new());
+    /// Returns the gates whose lanes have yet to be looked for, and the maker of each that has been asked after again.
+    fn take_new_shut_gates(&self) -> (BTreeSet<usize>, BTreeMap<usize, LinkId>) {
+        let (mut shut, mut new, mut again) = (self.shut_gates.lock(), BTreeSet::new(), BTreeMap::new());
         for (hold, it) in shut.iter_mut().flatten() {
-            has_first |= !std::mem::replace(&mut it.is_known, true);
+            new.extend((!std::mem::replace(&mut it.is_known, true)).then(|| it.gate.as_ptr().addr()));
             again.extend(std::mem::take(&mut it.is_again).then(|| (it.gate.as_ptr().addr(), hold.link())));
         }
-        (has_first, again)
+        (new, again)
     }
 
     /// Tells the makers what has changed. Returns whether there is more to attend to.
-    fn review_shut_gates(&self) -> bool {
+    fn review_shut_gates(&self, givers: &Givers) -> bool {
         // In this order, since a message that has left its lane is counted at its gates.
-        let (mut awaited, mut news) = (BTreeSet::new(), Vec::new());
-        let has_lanes =
-            self.lock().review_gated_lanes(|it| awaited.extend(it.gates().iter().map(Arc::as_ptr)));
+        let (mut awaited, mut news) = (BTreeSet::from_iter(givers.values().flatten().copied()), Vec::new());
+        let has_lanes = self
+            .lock()
+            .review_gated_lanes(|it| awaited.extend(it.gates().iter().map(|it| Arc::as_ptr(it).addr())));
         let (now, mut kept, mut shut) = (self.now(), Vec::new(), self.shut_gates.lock());
         shut.as_mut().expect("its task runs").retain(|&hold, it| {
             let Some(gate) = it.gate.upgrade().map(|gate| &*kept.push_mut(gate)) else { return false };
             let is_owed = gate.held.as_ref().is_some_and(|held| held.unstarted.load(SeqCst) > 0);
-            let is_done = !is_owed && !awaited.contains(&Arc::as_ptr(gate));
+            let is_done = !is_owed && !awaited.contains(&Arc::as_ptr(gate).addr());
             if it.is_known && !it.is_again && it.is_done.replace(is_done) != Some(is_done) {
                 news.push((hold, it.number, is_done));
             }

@@ -237,6 +237,7 @@ fn an_echo_gains_no_gate_at_its_own_host_unless_that_is_a_relay() {
             is_echo: true,
             limits: Default::default(),
             token: 0,
+            is_shut: false,
         };
         assert_eq!(pass(&node, &mut stranger, held, held.home(echo)).is_pending(), is_relay);
     }

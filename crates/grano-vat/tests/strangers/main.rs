@@ -130,7 +130,7 @@ fn any_frames_leave_a_node_whole() {
             || !reach.heard.contains(*kind)
                 && ![
                     "Behind", "Pace", "Waiting", "Beacon", "Shut", "ShutLane", "Gave", "Suspend", "ShutGate",
-                    "Recall", "Warrant", "Moved", "Slow", "Spare",
+                    "Recall", "Warrant", "Moved", "Slow", "Spare", "Recount",
                 ]
                 .contains(kind)
     };

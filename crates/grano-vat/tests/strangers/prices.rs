@@ -151,7 +151,14 @@ fn a_reference_behind_many_gates_is_charged_about_what_it_takes() {
 }
 
 fn narrowing(limits: &[u8]) -> Crossing<'_> {
-    Crossing::Out { gates: Default::default(), note: None, is_echo: false, limits: limits.into(), token: 0 }
+    Crossing::Out {
+        gates: Default::default(),
+        note: None,
+        is_echo: false,
+        limits: limits.into(),
+        token: 0,
+        is_shut: false,
+    }
 }
 
 #[test]

@@ -82,6 +82,7 @@ impl Own {
                 note,
                 name: object,
                 shuts,
+                is_gated: self.0 % 8 == 7,
                 spares_followers,
             },
         }
@@ -483,6 +484,7 @@ impl Play<'_> {
             is_echo,
             limits: Default::default(),
             token: 0,
+            is_shut: copies % 4 == 3,
         }
     }
 
@@ -674,6 +676,15 @@ impl Play<'_> {
                 only: None,
                 number: 0,
             },
+            Step::Gave(session, number) if number % 4 == 1 => Frame::Recount {
+                session: session.pair(),
+                number: number.into(),
+                first: Time(0),
+                last: Time::NEVER,
+            },
+            Step::Gave(session, count) if count % 4 == 2 => {
+                Frame::Redeemed { session: session.pair(), number: 0, count: count.into() }
+            }
             Step::Gave(session, count) => Frame::Gave {
                 session: session.pair(),
                 expiry: self.sides[0].stranger.echo,
