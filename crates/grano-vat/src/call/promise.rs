@@ -319,6 +319,8 @@ impl Promise {
         // Two promises resolved to each other at once could each miss the cycle, so those take turns.
         static JOINING: Mutex<()> = Mutex::new(());
         self.decided_at.fetch_min(gate::moment(), Relaxed);
+        // No caller hears of a break until the one-way messages behind her call have been counted as lost.
+        let _all_at_once = matches!(target.end().0, Kind::Broken(_)).then(Section::locked);
         let _done = loop {
             target.empty_tray();
             let joining = target.is_pending().then(|| JOINING.lock());

@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::future::pending;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 
 use grano_proto::rules::{Rule, mark};
@@ -140,6 +141,9 @@ impl Membrane {
     fn fence(&self, end: Cap, why: Error) -> Cap {
         mark("a guard ended with no revocation");
         let ((fence, resolver), guard) = (Cap::promise(), self.clone());
+        // Its maker has left as planned, so no more one-way messages are to be lost.
+        let is_shut = self.gates.are_shut() || self.gates.tenures().any(|it| it.has_stopped_work());
+        resolver.promise().is_shut.store(is_shut, Relaxed);
         let wait = async move {
             let Membrane { peer, gates, .. } = guard;
             peer.when_closed(gates.clone()).await;

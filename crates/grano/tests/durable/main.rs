@@ -3,6 +3,7 @@
 mod bursts;
 mod bystanders;
 mod drains;
+mod early_flush;
 mod endings;
 mod facets;
 mod feeders;

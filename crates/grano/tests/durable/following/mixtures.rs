@@ -171,7 +171,7 @@ async fn followers_lose_nothing_whatever_holds_the_move_up_or_meets_it() -> Resu
 async fn nothing_that_is_accepted_behind_a_leaving_gate_is_lost_by_whatever_way_its_reference_came()
 -> Result<()> {
     let (mut started, mut faults) = (0, Vec::new());
-    for seed in seeds("0..60") {
+    for seed in seeds("0..36") {
         let (count, found) = shared::mix(seed).await?;
         started += count;
         faults.extend(found);

@@ -90,11 +90,24 @@ enum Way {
     Chained,
     /// It came in to her through another share.
     Deposited,
+    /// It came in to him through her gate, and so is guarded by that.
+    Guarded,
 }
 
-const WAYS: [Way; 9] = {
+const WAYS: [Way; 10] = {
     use Way::*;
-    [Result, Resolution, Argument, Ticket, HandedOn, FetchedAndHandedOn, Reshared, Chained, Deposited]
+    [
+        Result,
+        Resolution,
+        Argument,
+        Ticket,
+        HandedOn,
+        FetchedAndHandedOn,
+        Reshared,
+        Chained,
+        Deposited,
+        Guarded,
+    ]
 };
 
 /// Each place is one of the ring's nodes, or else a node of its own.
@@ -137,17 +150,22 @@ async fn prepare<'a>(
         let (shelf, _) = others.insert(reshare(&give(&host, &own, &middle).await?, &carol).await?);
         hers = shelf.take(0u64).await?.0.resolved().await?;
     }
+    if way == Way::Guarded {
+        hers = give(&sender, &hosted, &carol).await?.cast();
+    }
     let shelf = carol.host(Shelf(hers));
     let grant = carol.mint_for(&shelf, &format!("shelf {index}")).outright().await?;
     if way == Way::Deposited {
-        let (lent, revoker) = Ref::revocable(&shelf)?;
-        let lent = give(&carol, &lent, &middle).await?;
-        lent.stock(&give(&host, &own, &middle).await?).await?;
-        others = Some((lent, revoker));
+        let other = carol.mint_for(&shelf, &format!("shelf {index}")).outright().await?;
+        middle.open::<Shelf>(other.ticket()).stock(&give(&host, &own, &middle).await?).await?;
     }
-    let is_indirect = matches!(way, Way::HandedOn | Way::FetchedAndHandedOn | Way::Reshared);
+    let is_indirect = matches!(way, Way::HandedOn | Way::FetchedAndHandedOn | Way::Reshared | Way::Guarded);
     let shelf = if is_indirect { &middle } else { &sender }.open::<Shelf>(grant.ticket()).await?;
-    let (his, mut held) = (give(&sender, &hosted, &middle).await?, None);
+    let (mut his, mut held) = (give(&sender, &hosted, &middle).await?, None);
+    if way == Way::Guarded {
+        his = shelf.take(0u64).await?.0.resolved().await?.cast();
+        held = Some(give(&host, &own, &middle).await?);
+    }
     if matches!(way, Way::HandedOn | Way::Reshared) {
         let book = held.insert(shelf.take(0u64).await?.0.resolved().await?);
         if way == Way::Reshared {
@@ -171,7 +189,7 @@ async fn prepare<'a>(
                     until_then.await;
                     hosted.fill(&sender.open::<Shelf>(grant.ticket()).take(0u64).await?.0).await
                 }
-                Way::HandedOn => {
+                Way::HandedOn | Way::Guarded => {
                     until_then.await;
                     his.fill(held.as_ref().unwrap()).await
                 }
@@ -179,7 +197,7 @@ async fn prepare<'a>(
                 Way::Reshared => hosted.fill(&others.as_ref().unwrap().0.take(rest).await?.0).await,
             }
         };
-        let _may_come_too_late = tokio::join!(delivering, sleep(25 * SECOND));
+        let _may_come_too_late = tokio::join!(delivering, sleep(15 * SECOND));
         drop((host, middle, own));
         (scribe.0.lock().unwrap().clone(), book.0.lock().unwrap().clone())
     })
