@@ -27,6 +27,7 @@ mod cases {
     pub mod outages_break_quiet_link;
     pub mod own_nodes_giver_is_overtaken;
     pub mod refused_forward_holds_others;
+    pub mod revocable_share_loses_sends;
     pub mod share_does_not_follow;
     pub mod slow_path_backlog;
     pub mod slow_udp_backlog;
@@ -65,6 +66,7 @@ fn main() -> Fallible<()> {
         "open_tickets_fill_budget" => finish(virtual_time()?, open_tickets_fill_budget::run()),
         "outages_break_quiet_link" => outages_break_quiet_link::run(),
         "refused_forward_holds_others" => finish(virtual_time()?, refused_forward_holds_others::run()),
+        "revocable_share_loses_sends" => finish(virtual_time()?, revocable_share_loses_sends::run()),
         "slow_path_backlog" => finish(real_time()?, slow_path_backlog::run()),
         "slow_udp_backlog" => slow_udp_backlog::run(),
         "stuck_send_keeps_ledger_away" => finish(virtual_time()?, stuck_send_keeps_ledger_away::run()),

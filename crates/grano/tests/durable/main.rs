@@ -28,6 +28,7 @@ mod logs;
 mod lost_sends;
 mod membranes;
 mod moves;
+mod moving_parents;
 mod names;
 mod newcomers;
 mod notices;

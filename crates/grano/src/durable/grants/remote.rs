@@ -35,6 +35,7 @@ use crate::{Peer, data};
 /// How long a listing or a sweep waits for a parent's tenant, and for how many at once.
 const ASKING: Duration = Duration::from_secs(2);
 const AT_ONCE: usize = 64;
+const BEFORE_ASKING_AGAIN: Duration = Duration::from_millis(100);
 
 /// A grant in another ledger, and where to ask for its gates.
 ///
@@ -216,11 +217,19 @@ impl Tenant {
         }
         let (peer, ticket) = (self.peer()?, parent.ticket());
         let asking = async move {
-            let (lender, probe) = (peer.ask_host(&ticket, PARENT), peer.raw().host(Box::new(Probe)));
-            let lend = Payload { caps: [probe.clone()].into_iter().collect(), ..request(LEND, &[]) };
-            // Only the first answer can be a refusal of the parent.
-            let lent = lender.settled().await?.call_for_cap(lend).settled().await;
-            let lent = lent.map_err(|error| Error::not_delivered(error.message()))?;
+            let probe = peer.raw().host(Box::new(Probe));
+            let lent = loop {
+                let lend = Payload { caps: [probe.clone()].into_iter().collect(), ..request(LEND, &[]) };
+                // Only the first answer can be a refusal of the parent.
+                let lender = peer.ask_host(&ticket, PARENT).settled().await?;
+                match lender.call_for_cap(lend).settled().await {
+                    // Its tenant may be moving, and the next question finds it wherever it is then.
+                    Err(error) if error.kind() == ErrorKind::Overloaded || error.is_broken() => {
+                        tokio::time::sleep(BEFORE_ASKING_AGAIN).await
+                    }
+                    lent => break lent.map_err(|error| Error::not_delivered(error.message()))?,
+                }
+            };
             match lent.address() == probe.address() && !lent.gates().is_empty() {
                 true => Ok(lent.gates().clone()),
                 false => Err(Error::failed("it lent no gate")),
