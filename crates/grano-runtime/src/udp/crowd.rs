@@ -22,6 +22,9 @@ const MAX_SOCKETS: usize = 16_384;
 /// Room for a few of the largest datagrams, and what a crowd is given before that is too much.
 const AMPLE_BUFFER: usize = 192 << 10;
 const CROWD_BYTES: usize = 64 << 20;
+/// A node that never catches up cuts all the buffers to what it reads in a period, since heartbeats wait in them too. The
+/// kernel doubles that, and takes one datagram of any size.
+const LEAST_BUFFER: usize = 16 << 10;
 /// A member that had no more than this when it was last read goes ahead of the others.
 const LIGHT_BYTES: usize = 16 << 10;
 /// What a read of empty datagrams counts as.
@@ -51,6 +54,8 @@ struct Member {
     /// What has been read in its present turn.
     visit: usize,
     is_light: bool,
+    /// While the node keeps up.
+    buffer: usize,
 }
 
 pub(super) struct Crowd {
@@ -63,6 +68,10 @@ pub(super) struct Crowd {
     ready: [VecDeque<Token>; 2],
     last_token: Token,
     most: usize,
+    /// What has been read in this period, unless the node has been seen to catch up.
+    read_behind: Option<usize>,
+    /// A power of two.
+    largest_buffer: usize,
     until: Time,
     next_try: Time,
 }
@@ -76,6 +85,8 @@ impl Crowd {
             ready: Default::default(),
             last_token: FIRST_CROWD_TOKEN,
             most: MAX_SOCKETS.min(socket::descriptors() / 4),
+            read_behind: None,
+            largest_buffer: BUFFER_BYTES,
             until: Time(0),
             next_try: Time(0),
         }
@@ -105,15 +116,16 @@ impl Crowd {
         registry: &Registry,
     ) {
         self.last_token.0 += 1;
+        let buffer = buffer_bytes(self.members.len() + 1);
         let bound = socket.and_then(|socket| {
             socket.connect(&sender.into())?;
-            socket.set_recv_buffer_size(buffer_bytes(self.members.len() + 1))?;
+            socket.set_recv_buffer_size(buffer.min(self.largest_buffer))?;
             Bound::new(socket, registry, self.last_token)
         });
         let Ok(bound) = bound else { return self.next_try = now + RETRY };
         self.members.insert(
             self.last_token,
-            Member { bound, sender, shared, last_read: now, visit: 0, is_light: true },
+            Member { bound, sender, shared, last_read: now, visit: 0, is_light: true, buffer },
         );
         self.senders.insert((sender, shared));
         self.ready[1].push_back(self.last_token);
@@ -138,6 +150,7 @@ impl Crowd {
         let token = self.ready[line].pop_front()?;
         let member = self.members.get_mut(&token).expect("a member with input stays");
         let bytes = member.bound.read(inbox);
+        self.read_behind = self.read_behind.map(|read| read + bytes);
         (member.last_read, member.visit) = (now, member.visit + bytes.max(LEAST_READ));
         if member.bound.may_have_input && member.visit < VISIT_BYTES {
             self.ready[line].push_front(token);
@@ -157,9 +170,25 @@ impl Crowd {
         Some(member.bound)
     }
 
-    /// Closes the sockets that are needed no more.
+    /// Ends a period that has lasted for `length`.
+    fn fit_buffers(&mut self, length: Duration) {
+        let fitting = match self.read_behind.replace(0) {
+            Some(read) => (read as f32 * HEAVY_PERIOD.div_duration_f32(length)) as usize / self.members.len().max(1),
+            None => 2 * self.largest_buffer,
+        };
+        let fitting = fitting.clamp(LEAST_BUFFER, BUFFER_BYTES).next_power_of_two();
+        if std::mem::replace(&mut self.largest_buffer, fitting) != fitting {
+            for Member { bound, buffer, .. } in self.members.values() {
+                let _ = bound.socket.set_recv_buffer_size(fitting.min(*buffer));
+            }
+        }
+    }
+
+    /// Closes the sockets that are needed no more, and sizes the others.
     pub(super) fn tidy(&mut self, now: Time) {
+        self.read_behind = self.read_behind.filter(|_| self.has_input());
         if self.suspects.1 <= now {
+            self.fit_buffers(now - self.suspects.1 + HEAVY_PERIOD);
             self.suspects = (HashMap::default(), now + HEAVY_PERIOD);
         }
         let is_needless = |it: &Member| !it.bound.may_have_input && now > self.until.min(it.last_read + CALM);
