@@ -35,7 +35,7 @@ struct Meter {
 
 impl Meter {
     fn new() -> Self {
-        let (schedstat, (read, noted)) = (File::open("/proc/thread-self/schedstat").ok(), Default::default());
+        let (schedstat, (read, noted)) = (File::open("/proc/thread-self/schedstat").ok().filter(|_| std::env::var("K").as_deref() != Ok("off")), Default::default());
         Self { schedstat, read, noted, noted_at: Instant::now() }
     }
 

@@ -34,6 +34,12 @@ impl Thrift {
         self.last = Some((pause, since));
         let are_too_many = workers >= 2 && usage.running < WORTH_TWO + WORTH_ANOTHER * (workers - 2) as f32;
         let [is_short, is_starved] = WAITING.map(|it| are_too_many && usage.waiting >= it * workers as f32);
+        static TRIAL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
+        let is_starved = match &**TRIAL {
+            "late" => is_short && usage.waiting >= 0.3 * workers as f32 && usage.running < 1.05 + 0.75 * (workers - 2) as f32,
+            "two" => is_starved && (workers > 2 || usage.running < 0.85 && usage.waiting >= 0.8),
+            _ => is_starved,
+        };
         if is_starved && since >= SETTLING_REVIEWS {
             let has_come_back = since < pause + LONGEST_PAUSE / 2;
             let pause = if has_come_back { LONGEST_PAUSE.min(2 * pause) } else { FIRST_PAUSE };
