@@ -10,6 +10,7 @@ use socket2::{Domain, Socket, Type};
 /// Unsent bytes that the kernel may hold. Beyond this, output waits in the vat, where small frames can
 /// pass large ones.
 const UNSENT_LIMIT: usize = 32 * 1024;
+const BBR: &[u8] = b"bbr";
 const BACKLOG: i32 = 4096;
 /// The kernel gives as much of this as its limits allow. One buffer serves all links.
 pub(crate) const BUFFER_BYTES: usize = 4 << 20;
@@ -52,8 +53,15 @@ fn for_stream(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_tcp_nodelay(true)?;
     // The others take random loss for congestion, and a busy link then collapses. A kernel may not offer it.
-    let _ = socket.set_tcp_congestion(b"bbr");
+    let _ = socket.set_tcp_congestion(BBR);
     Ok(socket)
+}
+
+/// Has BBR forget what it has learnt, if the socket uses it. The window stays.
+pub(crate) fn restart_bbr(socket: &Socket) {
+    if socket.tcp_congestion().is_ok_and(|name| name.split(|&byte| byte == 0).next() == Some(BBR)) {
+        let _ = socket.set_tcp_congestion(b"reno").and_then(|()| socket.set_tcp_congestion(BBR));
+    }
 }
 
 /// The socket reports room only while it holds fewer unsent bytes than this.

@@ -8,6 +8,9 @@ use std::time::{Duration, Instant};
 
 use socket2::Socket;
 
+use super::pauses::Pauses;
+use crate::socket;
+
 /// A shorter queue is left to the kernel.
 const QUEUE: Duration = Duration::from_millis(200);
 /// Batches go whole, so on the slowest paths a real queue is a second or two longer.
@@ -33,6 +36,7 @@ pub(super) struct Flight {
     room: f32,
     /// Since when the kernel has been retrying in vain.
     pub(super) retrying_since: Option<Instant>,
+    pauses: Pauses,
 }
 
 impl Default for Flight {
@@ -44,6 +48,7 @@ impl Default for Flight {
             room: 0.0,
             counted: Instant::now(),
             retrying_since: None,
+            pauses: Pauses::new(Instant::now()),
         }
     }
 }
@@ -96,6 +101,9 @@ impl Flight {
             (true, false) => State::Queueing,
             (true, true) => State::Full,
         };
+        if self.pauses.note(now, info.tcpi_notsent_bytes > 0 || self.state != State::InUse) {
+            socket::restart_bbr(socket);
+        }
         segments == 0 && self.state == State::InUse
     }
 }

@@ -5,6 +5,7 @@ mod connection;
 mod flight;
 mod framing;
 mod identify;
+mod pauses;
 mod portion;
 mod randomness;
 mod stream;
