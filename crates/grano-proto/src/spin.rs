@@ -14,6 +14,17 @@ const LONG: Duration = Duration::from_micros(100);
 const LONGEST_AWAKE: Duration = Duration::from_millis(2);
 const TRIES_PER_READING: usize = 32;
 
+/// A trial's switch, from the environment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}
+pub use knob;
+
 static LONG_WAITS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
@@ -51,7 +62,7 @@ pub fn briefly(is_done: impl Fn() -> bool) -> bool {
     let began = Instant::now();
     let outcome = loop {
         let is_done = (0..TRIES_PER_READING).any(attempt);
-        if is_done || began.elapsed() > 2 * LONG {
+        if is_done || began.elapsed() > Duration::from_micros(knob!("K_BRIEF", 2 * LONG.as_micros() as u64)) {
             break is_done;
         }
     };
@@ -77,9 +88,10 @@ pub fn wait<T>(mutex: &Mutex<T>, kind: Guarded) -> MutexGuard<'_, T> {
             break guard;
         }
         let waited = began.elapsed();
-        if waited > LONGEST_AWAKE {
+        if waited > Duration::from_micros(knob!("K_AWAKE", LONGEST_AWAKE.as_micros() as u64)) {
+            LONG_WAITS.fetch_add(1, Relaxed);
             break mutex.lock();
-        } else if waited > LONG {
+        } else if waited > Duration::from_micros(knob!("K_LONG", 100)) {
             LONG_WAITS.fetch_add(1, Relaxed);
             std::thread::yield_now();
         }

@@ -100,7 +100,7 @@ impl Env for SystemEnv {
     }
 
     fn expect_slow_job(&self) {
-        self.pool.resign();
+        if grano_vat::spin::knob!("K_RESIGN", 1) == 1 { self.pool.resign(); }
     }
 
     fn poll(&self, task: Runnable) {
@@ -120,7 +120,7 @@ impl Env for SystemEnv {
     }
 
     fn max_workers(&self) -> usize {
-        self.pool.parallelism().min(MAX_WORKERS)
+        self.pool.parallelism().min(MAX_WORKERS).min(grano_vat::spin::knob!("K_WORKERS", 16) as usize)
     }
 
     fn max_threads(&self) -> usize {

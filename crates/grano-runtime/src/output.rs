@@ -137,7 +137,7 @@ impl<Link: Copy + Ord + Hash> OutputRule<Link> {
         let overlaps = state.is_unanswered && urgency > Urgency::Upkeep;
         if overlaps && state.last_overlap.is_none_or(|last| now >= last + LINK_OVERLAP_GAP) {
             state.last_overlap = Some(now);
-            self.overlaps.count(now, self.gap);
+            self.overlaps.count(now, self.gap * grano_vat::spin::knob!("K_OVERLAP", 1) as u32);
         }
         let last_offer = state.last_offer.replace(now);
         let is_streaming = state.last_overlap.is_some_and(|last| now < last + BUSY_LEAD + self.gap)

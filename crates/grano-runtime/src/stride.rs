@@ -45,12 +45,12 @@ impl Stride {
 
     /// How often a busy worker wakes.
     pub(crate) fn tick(self) -> Duration {
-        self.between(BUSY_TICK, LONGEST_TICK)
+        self.between(BUSY_TICK, LONGEST_TICK * grano_vat::spin::knob!("K_TICK", 100) as u32 / 100)
     }
 
     /// How long a link that has sent waits before it sends again, even a hand-off.
     pub(crate) fn gap(self) -> Duration {
-        self.between(Duration::ZERO, LONGEST_GAP)
+        self.between(Duration::ZERO, LONGEST_GAP * grano_vat::spin::knob!("K_GAP", 100) as u32 / 100)
     }
 
     /// How long jobs may hold a worker's thread before another stands in.
@@ -141,7 +141,7 @@ impl Pacer {
         let need = ramp(node.busy, NODE_LOAD).max(ramp(own.busy, WORKER_LOAD));
         let gain = ramp(node.at_sockets / node.busy, SOCKETS_PART)
             .min(ramp(node.bytes / node.flushes, PACKET_BYTES));
-        self.stride = Stride(if is_busy { need.min(gain) } else { 0. });
+        self.stride = Stride(if grano_vat::spin::knob!("K_STRIDE", 0) == 1 { need } else if is_busy { need.min(gain) } else { 0. });
         workers[worker].1 = self.stride;
     }
 }

@@ -101,7 +101,7 @@ impl Flight {
             (true, false) => State::Queueing,
             (true, true) => State::Full,
         };
-        if self.pauses.note(now, info.tcpi_notsent_bytes > 0 || self.state != State::InUse) {
+        if self.pauses.note(now, info.tcpi_notsent_bytes > 0 || self.state != State::InUse) && grano_vat::spin::knob!("K_BBR", 1) == 1 {
             socket::restart_bbr(socket);
         }
         segments == 0 && self.state == State::InUse
