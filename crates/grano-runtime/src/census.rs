@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ pub(crate) struct Census {
 pub(crate) struct Member {
     /// Absent without `/proc`. The thread is then taken to be blocked, so that no job waits for it.
     stat: Option<File>,
+    thread: ThreadId,
     is_in_jobs: AtomicBool,
     /// What the last census saw.
     was_asleep: AtomicBool,
@@ -31,7 +33,7 @@ impl Census {
     /// Counts this thread for as long as the result is kept.
     pub(crate) fn join(&self) -> Arc<Member> {
         let stat = File::open("/proc/thread-self/stat").ok();
-        let member = Arc::new(Member { stat, is_in_jobs: false.into(), was_asleep: false.into() });
+        let member = Arc::new(Member { stat, thread: thread::current().id(), is_in_jobs: false.into(), was_asleep: false.into() });
         let mut members = self.members.lock();
         members.retain(|member| member.strong_count() > 0);
         members.push(Arc::downgrade(&member));
@@ -44,6 +46,11 @@ impl Census {
 
     pub(crate) fn is_wanted(&self) -> bool {
         self.is_wanted.load(SeqCst)
+    }
+
+    /// Whether that thread is running, or would if it had a core.
+    pub(crate) fn is_awake(&self, thread: ThreadId) -> bool {
+        self.members.lock().iter().filter_map(Weak::upgrade).any(|it| it.thread == thread && !it.is_asleep())
     }
 
     /// Counts the blocked threads, which meets the wish for a census.

@@ -11,6 +11,7 @@ use grano_transport::{Address, Detached};
 use grano_vat::{LinkId, WorkerId, spin};
 
 use crate::census::thread_cpu_time;
+use crate::shortage::Shortage;
 use crate::udp::Dedicated;
 use crate::{tcp, websocket};
 
@@ -83,6 +84,7 @@ pub(crate) struct Desk {
     /// Each has the bits of an `f32`.
     load: AtomicU32,
     waits: AtomicU32,
+    pub(crate) shortage: Shortage,
     /// It is the first, or has been given links.
     pub(crate) is_needed: AtomicBool,
     /// The number of a worker that should have some of its tasks, plus one.
@@ -133,11 +135,12 @@ pub(crate) struct Gauge {
     thread: Option<(ThreadId, Duration, Duration)>,
     /// It has had a core for most of its working time. More workers would not help one that waits for a core.
     has_core: bool,
+    share: f32,
 }
 
 impl Gauge {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { since: now, idle: Duration::ZERO, thread: None, has_core: true }
+        Self { since: now, idle: Duration::ZERO, thread: None, has_core: true, share: 1. }
     }
 
     /// Call it each turn.
@@ -155,10 +158,16 @@ impl Gauge {
             self.thread.zip(reading).filter(|(last, new)| last.0 == new.0)
         {
             self.has_core = cpu_time - before >= worked.mul_f32(ENOUGH_CPU);
+            self.share = (cpu_time - before).div_duration_f32(worked).min(1.);
             // One more worker would only lengthen those.
             waits = worked.min(spin::waited() - waited);
         }
         let load = (worked - waits).div_duration_f32(span) * if self.has_core { 1. } else { ENOUGH_CPU };
+        let load = match grano_vat::spin::knob!("K_CPU", 0) {
+            0 => load,
+            1 => (worked - waits).div_duration_f32(span).min(if self.has_core { 1. } else { self.share }),
+            _ => (worked - waits).div_duration_f32(span).min(if desk.shortage.part(now) < 0.5 { 1. } else { self.share * worked.div_duration_f32(span) }),
+        };
         let kept = 0.5_f32.powf(span.div_duration_f32(HALF_LIFE));
         let mix = |old: f32, new: f32| (kept * old + (1. - kept) * new).to_bits();
         desk.load.store(mix(desk.load(), load), Relaxed);

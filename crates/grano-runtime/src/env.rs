@@ -3,7 +3,7 @@
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, LazyLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use grano_transport::Address;
@@ -15,6 +15,7 @@ use crate::census::Census;
 use crate::desk::{Desk, Letter};
 use crate::output::Overlaps;
 use crate::pool::WorkerPool;
+use crate::shortage;
 use crate::stats::Counters;
 use crate::stride::Efforts;
 use crate::timers::Timers;
@@ -51,6 +52,15 @@ impl SystemEnv {
             efforts,
             tracer,
         })
+    }
+
+    /// Whether a thread that is late with its jobs has probably only lost its core.
+    pub(crate) fn lacks_core(&self, thread: std::thread::ThreadId) -> bool {
+        match grano_vat::spin::knob!("K_TAKE", 0) {
+            0 => false,
+            1 => self.desk.shortage.part(Instant::now()) > 0. && self.census.is_awake(thread),
+            _ => self.census.is_awake(thread),
+        }
     }
 
     pub(crate) fn leave(&self, letter: Letter) {
@@ -101,6 +111,10 @@ impl Env for SystemEnv {
 
     fn expect_slow_job(&self) {
         if grano_vat::spin::knob!("K_RESIGN", 1) == 1 { self.pool.resign(); }
+    }
+
+    fn waited_for_core(&self) -> Duration {
+        if grano_vat::spin::knob!("K_SLOW", 0) == 1 { shortage::waited_lately() } else { Duration::ZERO }
     }
 
     fn poll(&self, task: Runnable) {

@@ -10,6 +10,7 @@ use grano_vat::{LinkStats, PublicKey, Queues, Standstills, TICK};
 use parking_lot::Mutex;
 
 use crate::census::thread_cpu_time;
+use crate::shortage;
 use crate::strain::Turns;
 use crate::stride::Stride;
 
@@ -123,7 +124,7 @@ impl ThreadMeter {
     fn add_to(&mut self, trace: &Mutex<WorkerTrace>) {
         let now = ThreadTimes {
             cpu: thread_cpu_time(),
-            for_core: waited_for_core().unwrap_or_default(),
+            for_core: shortage::waited(),
             for_links: waited_for(Guarded::Link),
             for_workers: waited_for(Guarded::Worker),
         };
@@ -137,9 +138,4 @@ impl ThreadMeter {
             *helped += now.cpu - then.cpu;
         }
     }
-}
-
-fn waited_for_core() -> Option<Duration> {
-    let counts = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    counts.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }

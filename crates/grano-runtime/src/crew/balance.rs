@@ -54,6 +54,7 @@ pub(super) enum Move<Link> {
 pub(super) struct Balance {
     /// The longest of the workers' strides, from zero to one.
     pub(super) stride: f32,
+    pub(super) is_capped: bool,
     settling: u32,
     light: u32,
     /// The sum of the last two loads that were joined.
@@ -82,7 +83,7 @@ impl Balance {
             return Vec::new();
         }
         let full = FULL + FULLER_AT_STRIDE * self.stride;
-        let mut moves = relieve(&mut workers, full);
+        let mut moves = relieve(&mut workers, full, self.is_capped);
         if !moves.is_empty() && std::mem::take(&mut self.trial) > 0 {
             self.pause = self.last_pause.map_or(FIRST_PAUSE, |last| LONGEST_PAUSE.min(PAUSE_GROWTH * last));
             self.last_pause = Some(self.pause);
@@ -120,9 +121,9 @@ impl Balance {
 }
 
 /// Evens each full worker out with an emptier one.
-fn relieve<Link: Copy>(workers: &mut [Reading<Link>], full: f32) -> Vec<Move<Link>> {
+fn relieve<Link: Copy>(workers: &mut [Reading<Link>], full: f32, is_capped: bool) -> Vec<Move<Link>> {
     let mut moves = Vec::new();
-    let mut order: Vec<_> = (0..workers.len()).collect();
+    let mut order: Vec<_> = if is_capped { at_work(workers) } else { (0..workers.len()).collect() };
     // One that is at work already and has half a core to spare comes before a new one.
     let rank = |&it: &usize| if it > 0 && workers[it].links.is_empty() { 0.5 } else { workers[it].load };
     order.sort_by(|one, other| rank(one).total_cmp(&rank(other)));

@@ -122,7 +122,9 @@ impl Tables {
 
     #[inline]
     pub(crate) fn end_job(&mut self, peer: PeerId, began: Time) -> &mut Tenant {
-        let (is_slow, cores) = (self.last_seen.0.saturating_sub(began.0) >= SLOW, &mut self.cores);
+        let took = self.last_seen.0.saturating_sub(began.0);
+        let is_slow = took >= SLOW && took >= SLOW + self.env.waited_for_core().as_nanos() as u64;
+        let cores = &mut self.cores;
         cores.running -= 1;
         // A slow one may have been counted as blocked.
         cores.blocked = cores.blocked.saturating_sub(is_slow.into()).min(cores.running);
