@@ -31,12 +31,13 @@ struct Meter {
     read: Duration,
     noted: Duration,
     noted_at: Instant,
+    cpu: Duration,
 }
 
 impl Meter {
     fn new() -> Self {
         let (schedstat, (read, noted)) = (File::open("/proc/thread-self/schedstat").ok(), Default::default());
-        Self { schedstat, read, noted, noted_at: Instant::now() }
+        Self { schedstat, read, noted, noted_at: Instant::now(), cpu: Duration::ZERO }
     }
 
     fn read(&mut self) -> Duration {
@@ -62,7 +63,7 @@ pub(crate) fn waited_lately() -> Duration {
 
 /// One worker's: the part of its time that its threads have lately waited, and when that was.
 #[derive(Default)]
-pub(crate) struct Shortage(Mutex<Option<(f32, Instant)>>);
+pub(crate) struct Shortage(Mutex<Option<(f32, Instant)>>, Mutex<Option<(f32, Instant)>>, pub(crate) std::sync::atomic::AtomicBool);
 
 fn decayed(last: Option<(f32, Instant)>, now: Instant) -> f32 {
     last.map_or(0., |(waiting, then)| waiting * (-(now - then).div_duration_f32(MEMORY)).exp())
@@ -76,6 +77,9 @@ impl Shortage {
                 let waited = meter.read();
                 self.add(now, waited - std::mem::replace(&mut meter.noted, waited));
                 meter.noted_at = now;
+                let cpu = crate::census::thread_cpu_time();
+                let mut last = self.1.lock();
+                *last = Some((decayed(*last, now) + (cpu - std::mem::replace(&mut meter.cpu, cpu)).div_duration_f32(MEMORY), now));
             }
         });
     }
@@ -83,6 +87,10 @@ impl Shortage {
     pub(crate) fn add(&self, now: Instant, waited: Duration) {
         let mut last = self.0.lock();
         *last = Some(((decayed(*last, now) + waited.div_duration_f32(MEMORY)).min(1.), now));
+    }
+
+    pub(crate) fn usage(&self, now: Instant) -> (f32, f32) {
+        (decayed(*self.1.lock(), now), decayed(*self.0.lock(), now))
     }
 
     /// From zero, for a worker that gets a core when it wants one, to one.

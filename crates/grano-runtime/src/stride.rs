@@ -128,7 +128,7 @@ impl Pacer {
 
     /// `bytes_sent` is the worker's total. A node that is not [busy](crate::OutputRule::is_busy) has callers who wait for
     /// each reply, or few links, and a stride would only slow those.
-    pub(crate) fn review(&mut self, worker: usize, bytes_sent: u64, is_busy: bool, shortage: f32) {
+    pub(crate) fn review(&mut self, worker: usize, bytes_sent: u64, is_busy: bool, shortage: f32, was_short: bool) {
         let bytes = (bytes_sent - std::mem::replace(&mut self.bytes_sent, bytes_sent)) as f32;
         let (span, sums) =
             (std::mem::take(&mut self.span), Rates { bytes, ..std::mem::take(&mut self.sums) });
@@ -144,6 +144,7 @@ impl Pacer {
         self.stride = Stride(if grano_vat::spin::knob!("K_STRIDE", 0) == 1 { need } else if is_busy { need.min(gain) } else { 0. });
         if grano_vat::spin::knob!("K_SS", 0) == 1 { self.stride.0 = self.stride.0.max(shortage); }
         workers[worker].1 = self.stride;
+        if was_short || shortage > 0.5 { self.stride.0 *= grano_vat::spin::knob!("K_FAR", 100) as f32 / 100.; }
     }
 }
 
@@ -174,7 +175,7 @@ mod tests {
                 let (at_sockets, idle) = (busy.mul_f32(self.at_sockets), length.saturating_sub(busy));
                 pacer.count_flush();
                 if pacer.record(&Lap { length, at_sockets, idle, queue: Duration::ZERO }) {
-                    pacer.review(worker, pacer.bytes_sent + 10 * self.packet_bytes, self.is_busy, 0.);
+                    pacer.review(worker, pacer.bytes_sent + 10 * self.packet_bytes, self.is_busy, 0., false);
                 }
             }
             [0, 1].map(|worker| self.pacers[worker].stride().part())

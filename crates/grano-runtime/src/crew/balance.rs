@@ -54,7 +54,11 @@ pub(super) enum Move<Link> {
 pub(super) struct Balance {
     /// The longest of the workers' strides, from zero to one.
     pub(super) stride: f32,
-    pub(super) is_capped: bool,
+    pub(super) usage: (f32, f32),
+    pub(super) ceiling: Option<usize>,
+    hold: u32,
+    last_hold: u32,
+    since_shed: u32,
     settling: u32,
     light: u32,
     /// The sum of the last two loads that were joined.
@@ -79,11 +83,32 @@ impl Balance {
             self.last_pause = None;
         }
         self.trial = self.trial.saturating_sub(reviews);
+        self.hold = self.hold.saturating_sub(reviews);
+        self.since_shed = self.since_shed.saturating_add(reviews);
         if self.settling > 0 {
             return Vec::new();
         }
+        let (working, (cpu, waiting)) = (at_work(&workers), self.usage);
+        let count = working.len();
+        let is_short = waiting >= grano_vat::spin::knob!("K_SHORT", 9999) as f32 / 100. * count as f32;
+        if let [one, other, ..] = working[..]
+            && is_short
+            && self.since_shed >= grano_vat::spin::knob!("K_SINCE", 15) as u32
+            && cpu < 0.8 * (count - 2) as f32 + grano_vat::spin::knob!("K_WORTH", 135) as f32 / 100.
+        {
+            let first = grano_vat::spin::knob!("K_HOLD", 50) as u32;
+            self.last_hold = if self.since_shed < 2 * self.last_hold + 100 { (2 * self.last_hold).clamp(first, 4 * first) } else { first };
+            (self.hold, self.since_shed) = (rand::random_range(self.last_hold / 2..=self.last_hold * 3 / 2), 0);
+            (self.ceiling, self.settling) = (Some(count - 1), SETTLING_REVIEWS);
+            let (to, from) = (one.min(other), one.max(other));
+            return workers[from].links.iter().map(|&(link, _)| Move::Link { link, to }).collect();
+        }
+        let is_capped = is_short || self.hold > 0;
+        if self.since_shed > 400 {
+            self.ceiling = None;
+        }
         let full = FULL + FULLER_AT_STRIDE * self.stride;
-        let mut moves = relieve(&mut workers, full, self.is_capped);
+        let mut moves = relieve(&mut workers, full, is_capped);
         if !moves.is_empty() && std::mem::take(&mut self.trial) > 0 {
             self.pause = self.last_pause.map_or(FIRST_PAUSE, |last| LONGEST_PAUSE.min(PAUSE_GROWTH * last));
             self.last_pause = Some(self.pause);

@@ -359,8 +359,8 @@ impl Spreading {
             place.worker != FIRST || place.lately > 0
         });
         let instant = std::time::Instant::now();
-        let active = 1 + self.given.iter().filter(|&&links| links > 0).count() as u64;
-        self.balance.is_capped = active >= grano_vat::spin::knob!("K_CAP", 99) && self.crew.envs().any(|env| env.desk.is_needed() && env.desk.shortage.part(instant) > 0.5);
+        self.balance.usage = self.crew.envs().filter(|env| env.desk.is_needed()).map(|env| env.desk.shortage.usage(instant)).fold((0., 0.), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        self.crew.envs().for_each(|env| env.desk.shortage.2.store(self.balance.ceiling.is_some(), Relaxed));
         self.balance.stride = self.crew.first.efforts.longest_stride();
         let moves =
             if self.is_restless { at_random(&workers) } else { self.balance.review(workers, reviews) };
