@@ -258,7 +258,13 @@ export const checks: Record<string, (me: Client, site: Site) => Promise<void>> =
     await revoker.revoke();
     const { lost } = await grano.broken(shared);
     same(lost.notStarted + lost.unconfirmed, 3);
-    await fails((async () => grano.oneway(shared).append(3))(), grano.Revoked, '3 one-way messages');
+    const words = [
+      '3 one-way messages may not have started',
+      '1 one-way message did not start, and 2 more may not have',
+      '2 one-way messages did not start, and 1 more may not have',
+      '3 one-way messages did not start',
+    ][lost.notStarted];
+    await fails((async () => grano.oneway(shared).append(3))(), grano.Revoked, words);
   },
 
   async 'it gives a reference, behind its earlier messages'(me, site) {
