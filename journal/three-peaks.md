@@ -46,3 +46,29 @@ The trace does not show time on disk.
 - In `revocable-peak` they waited for the keeper too. Its hand-back was cut only 20 s after the home's return, which is past the time that excuses an error.
 
 **A calm node is busy with turns, and not with messages.** Three times the messages take 1.6 times the cores. So a further message costs 8 µs, and 6 of the calm 9 cores are a fixed cost of wake-ups and packets.
+
+## Calm loads and small cases, after
+
+c81757e2 and 0.6.0 took turns, with seeds 72010 to 72012. `federation` and `revocable` ran for 25 s with certificates of 5 s. **The machine's host took much from four of the six runs, and from all three of the new build's,** so little can be concluded. None was dropped.
+
+| | 0.6.0 | 0.7.0 |
+|---|---|---|
+| The cores waited for their host, s | 1; **459**; 2 | **547; 127; 1,282** |
+| `call`, thousands a second | 954; 944; 944 | 948; 511; 947 |
+| `oneway` | 1,411; 1,301; 1,051 | 1,528; 913; 1,550 |
+| `share` | 154; 115; 108 | 142; 74; 137 |
+| `mint` | 27; 13; 24 | 23; 11; 12 |
+| `save` | 62; 32; 50 | 46; 26; 32 |
+| `federation`: errors | 0; 0; 0 | 0; 0; 247,053, invalid |
+| Its p99 excess, ms | 5.5; 40; 6.0 | 5.6; 29; over 1% failed |
+| Its cores | 9.5; 9.8; 10.0 | 8.2; 9.7; 10.4 |
+| `revocable`: errors | 0; 0; 0 | 195,489; 0; 321,235 |
+| Its p99 excess, ms | 18; 18; 17 | 2,785; 30; 2,589 |
+| Its cores | 12.2; 12.5; 12.7 | 15.4; 15.0; 16.6 |
+
+- `federation` took 0.86 of the cores at the same p99 in the first pair, where the goal is 0.75.
+- `revocable` was then run once with each build on another machine, whose host took 150 to 180 s from both (seed 72020). It took 15.3 cores against 0.6.0's 16.4, with a p99 of 32 ms in both. So the gap above is probably the host's. Its goal of 10 cores is not met: [the gates' entry](gates-and-tickets.md) says what stands in the way.
+- `mint` and `save` were slower in all three pairs. Each write on a node with no keepers now syncs its witness, which may be why.
+- `call` is as it was and `oneway` is up to a tenth faster, so neither is twice Erlang's, which was not run again. [Their profile is flat](cheaper-messages.md).
+
+In a `dist` build a call takes 11,730 instructions, from 11,928. A one-way message takes 7,657, from 7,843, and a share 75,113, from 75,424.

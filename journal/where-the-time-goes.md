@@ -148,3 +148,28 @@ These are 500 other machines again. The release is 944726eb as `--release`, and 
 ## 0.7.0 beside 0.6.0
 
 The question: a move now waits for more, and shuts in three rounds, and a busy node's turns have changed. With hundreds of quiet links to each one-core machine, do faults still cost bystanders nothing, do victims recover sooner, and is the calm p99 no worse? One large machine has a dozen busy links, and cannot say.
+
+1,000 machines were refused again, so these are 500, with the whole load. The new build is a4a60d81, which lacks a few last fixes. Both are `--release`. Each column is **one run**, in the order of 0.6.0's two and then 0.7.0's, with seeds 72961 and 72962.
+
+**Three of the four runs are invalid.** In each, some nodes did not answer others for a whole lease, and some setups ended late. The machines' own tunnels reported missing links at five to eight of them, before and between the runs. So the calm question is not answered.
+
+| | 0.6.0, calm | 0.7.0, calm | 0.6.0, faults | 0.7.0, faults |
+|---|---|---|---|---|
+| Valid | No | No | No | **Yes** |
+| Bystanders' errors; broken references | 4,614; 0 | 3,535; 0 | 53,926; 10,800 | 0; 0 |
+| Violations | 0 | 0 | **2 of P2, and 1,626 of P4** | 0 |
+| Excess: median; p99, ms | 3.0; 73 | 2.6; 53 | 3.0; 108 | 2.9; 80 |
+| Victims recover: from the kills; from the pause, s | | | 18; 24 | 5; 17 |
+| Cores in grano's processes; that the hosts took | 74; 18 | 73; 12 | 77; 17 | 78; 14 |
+| Thousand packets a second | 524 | 527 | 532 | 543 |
+| Setting up: half; 90%; the last, s | 8; 10; 118 | 7; 74; 165 | 32; 56; 215 | 5; 31; 44 |
+| Letting go and trying every ticket, s | 24; 31; 32 | 24; 31; 50 | 24; 31; 86 | 24; 31; 32 |
+| The least loaded 90%: computing; system calls; outside the process, % | 10; 4; 24 | 10; 4; 24 | 10; 4; 26 | 10; 4; 26 |
+| The same: disk; the host; idle, % | 0.1; 2; 60 | 0.1; 1; 62 | 0.1; 2; 58 | 0.1; 2; 58 |
+| The other 10%: the host; idle, % | 9; 35 | 11; 33 | 11; 33 | 13; 32 |
+
+**The limit,** by bare UDP on the same machines with no delay or loss, was 3.0 ms at the median and 13 at p99 on the median machine, and under 47 on nine in ten.
+
+- **The last were one busy, slow machine.** All 40 of the valid run's slowest shares went through node 17, which has one core, was 66% busy, and lost 17% to its host. A rebalance was not tried: the benchmark's nodes form no fleet.
+- **Cores and packets are as they were.** These nodes are too quiet for a tick or a second worker to matter.
+- The P4 violations that were noted are late frees, as in [10.2](../README.md#hangs-and-outages). **The two of P2 are not traced,** so it is not known that 0.7.0 lacks their cause.
