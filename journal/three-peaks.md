@@ -47,6 +47,28 @@ The trace does not show time on disk.
 
 **A calm node is busy with turns, and not with messages.** Three times the messages take 1.6 times the cores. So a further message costs 8 µs, and 6 of the calm 9 cores are a fixed cost of wake-ups and packets.
 
+## After
+
+This is f76a00cb, in turn with 0.6.0, which is in brackets. The host took under 9 s from any run. [`no-udp`](a-cheaper-return.md) has no error any more, and worst seconds of 31 to 38 ms.
+
+| | `bad-minute`, seed 72030 | The same, 72032 | `revocable-peak`, 72031 |
+|---|---|---|---|
+| Bystanders' errors | 0 (0) | **21** (0) | 0 (0) |
+| **Excess: median; p99,** ms | 13; **188** (16; 84) | 11; **127** (14; 54) | 10; 43 (11; 42) |
+| Its worst second's p99 | **918** (410) | **459** (279) | 114 (213) |
+| The victims' worst second, % that succeeded | 43 (4) | 32 (4) | 82 (2) |
+| Victims recover, s | 15 (15) | 11 (15) | Not seen (not seen) |
+| Cores | 13.8 (15.5) | 13.2 (14.7) | 14.3 (14.8) |
+| Workers' cores: calm; in the surge; in the return | 8.4; 14.8; 18.8 (9.9; 16.6; 17.4) | 8.3; 14.2; 17.7 (9.4; 15.4; 16.5) | 10.6; 15.4; 18.5 (11.0; 15.1; 15.7) |
+| In the return, threads that waited: for a core; for locks | 3.6; 0.5 (1.4; 0.5) | 2.4; 0.5 (1.3; 0.4) | 1.9; 0.1 (0.9; 0.2) |
+| The same, nodes' cores: half; 90%; the busiest | 1.5; 2.0; 2.4 | 1.4; 2.1; 2.1 | 1.4; 1.9; 2.0 |
+| Of the 40 slowest shares, those through one node | 30, node 0 | 28, node 0 | At least 11, nodes 1 and 2 |
+
+**`bad-minute` takes a tenth fewer cores, and its victims fail less, but its bystanders' p99 is over twice 0.6.0's.** The hand-back now ends while the surge lasts, so its wave of opens meets the surge, [as an earlier try's did](hand-back-at-a-peak.md).
+The slowest shares then pass node 0, the busiest, and no longer the keeper. The 21 errors were one-way messages on a path to a host that was not keeping up. Which change adds most is not known: a node that gives up workers when threads wait for cores may add to it.
+
+**What stands in the way** is that wave. Its pacing still lets the return take 3 to 4 cores more than the surge, when the busiest node has none to spare.
+
 ## Calm loads and small cases, after
 
 c81757e2 and 0.6.0 took turns, with seeds 72010 to 72012. `federation` and `revocable` ran for 25 s with certificates of 5 s. **The machine's host took much from four of the six runs, and from all three of the new build's,** so little can be concluded. None was dropped.

@@ -258,13 +258,16 @@ export const checks: Record<string, (me: Client, site: Site) => Promise<void>> =
     await revoker.revoke();
     const { lost } = await grano.broken(shared);
     same(lost.notStarted + lost.unconfirmed, 3);
-    const words = [
+    // A later count may be surer, but never less so.
+    const counts = [
       '3 one-way messages may not have started',
       '1 one-way message did not start, and 2 more may not have',
       '2 one-way messages did not start, and 1 more may not have',
       '3 one-way messages did not start',
-    ][lost.notStarted];
-    await fails((async () => grano.oneway(shared).append(3))(), grano.Revoked, words);
+    ].slice(lost.notStarted);
+    const late = (async () => grano.oneway(shared).append(3))();
+    const said = await late.then(String, String);
+    await fails(late, grano.Revoked, counts.find((it) => said.includes(it)) ?? counts.join(' or '));
   },
 
   async 'it gives a reference, behind its earlier messages'(me, site) {
